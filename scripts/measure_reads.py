@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times statements and feed pages on one validator of a running devnet. Prints JSON lines."""
+"""Times statements and feed pages on one producer of a running devnet. Prints JSON lines."""
 
 import argparse
 import asyncio
@@ -59,7 +59,7 @@ def main() -> None:
     parser.add_argument("--concurrency", nargs="*", type=int, default=[])
     args = parser.parse_args()
     nodes = json.loads((args.dir / "devnet.json").read_text())["nodes"]
-    base_url = next(node["api_url"] for node in nodes if node["role"] == "validator")
+    base_url = next(node["api_url"] for node in nodes if node["role"] == "producer")
 
     def create_request(member: str) -> tuple[str, str]:
         command = [args.binary, "token", "--dir", args.dir, "--as", member]

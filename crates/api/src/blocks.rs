@@ -1,6 +1,7 @@
 //! Final blocks with their result trees: from a cache, or rebuilt from the store.
 
 mod cache;
+mod history_budget;
 mod indexer;
 mod member_reader;
 mod pool;
@@ -21,13 +22,15 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use self::cache::BlockCache;
+use self::history_budget::HistoryBudget;
+pub use self::history_budget::HistoryPermit;
 pub use self::indexer::MemberIndexer;
 pub use self::member_reader::MemberReader;
 use self::pool::BlockingPool;
 pub use self::pool::run_blocking_task;
-use crate::Limits;
-use crate::budget::Connection;
+use crate::budget::{Connection, read_cpu_clock_us};
 use crate::error::{ApiError, ApiResult};
+use crate::{Limits, Rate};
 
 /// A larger tree is built during its block's votes, and a larger proof off the async threads, so that
 /// other feeds and the acknowledgements of batches do not wait for it.
@@ -46,6 +49,8 @@ const FEED_BLOCK_COUNT: usize = 4;
 const CACHE_SHARE_BLOCK_COUNT: u32 = 20;
 /// Bounds the sum of those shares.
 const MAX_REBUILT_BYTES: usize = 256 * 1024 * 1024;
+/// A feed that lags by more blocks than this reads history.
+const MAX_LIVE_FEED_LAG: u64 = 120;
 /// Estimates of the memory that a block takes in addition to its encoded batches.
 const BYTES_PER_CONFIRMATION: usize = 256;
 const BYTES_PER_LEAF: usize = 128;
@@ -125,6 +130,7 @@ pub struct BlockSource {
     /// Selected by height, so that concurrent reads of one block rebuild it once.
     rebuild_locks: [Mutex<()>; REBUILD_LOCK_COUNT],
     member_index: OnceLock<Arc<MemberIndex>>,
+    history_budget: OnceLock<HistoryBudget>,
     /// The last published block, if it is small, until the indexer takes it.
     latest_block: Mutex<Option<Arc<ProvableBlock>>>,
     /// The least unindexed height that a read has needed.
@@ -171,6 +177,7 @@ impl BlockSource {
             cache_shares: Mutex::default(),
             rebuild_locks: Default::default(),
             member_index: OnceLock::new(),
+            history_budget: OnceLock::new(),
             latest_block: Mutex::default(),
             requested_height: Mutex::default(),
             lookups: BlockingPool::new(MAX_CONCURRENT_LOOKUPS, limits.read_timeout),
@@ -300,7 +307,37 @@ impl BlockSource {
         if self.published.find_block(height).is_none() {
             self.cache_shares.lock().insert(participant_index, CACHE_SHARE_BLOCK_COUNT);
         }
-        self.load_block(height).await
+        if let Some(block) = self.find_cached(height) {
+            return Ok(block);
+        }
+        let blocks = self.clone();
+        self.run_feed_read(height, move || blocks.rebuild_block(height)).await
+    }
+
+    /// Runs a feed's `read` of the stored block at `height`.
+    pub async fn run_feed_read<T: Send + 'static>(
+        &self,
+        height: Height,
+        read: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let is_history = height.0 + MAX_LIVE_FEED_LAG < self.get_store().get_greatest_height().0;
+        let permit = if is_history { self.acquire_history_permit().await } else { None };
+        let run_read = move || {
+            let start_us = read_cpu_clock_us();
+            let result = read();
+            permit.into_iter().for_each(|permit| permit.charge_cpu_time(start_us));
+            result
+        };
+        self.rebuilds.run_task(run_read).await
+    }
+
+    pub fn limit_history_reads(&self, cpu_time_us: Rate) {
+        self.history_budget.get_or_init(|| HistoryBudget::new(cpu_time_us));
+    }
+
+    /// Returns `None` at once if reads of history have no limit.
+    pub async fn acquire_history_permit(&self) -> Option<HistoryPermit> {
+        Some(self.history_budget.get()?.acquire_permit().await)
     }
 
     fn rebuild_block(&self, height: Height) -> ApiResult<Arc<ProvableBlock>> {

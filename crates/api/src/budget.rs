@@ -20,7 +20,8 @@ use parking_lot::Mutex;
 
 use self::account::{Account, ClientId};
 pub use self::admission::{admit_request, admit_signed_request, admit_transaction};
-pub use self::connection::{Connection, Reservation};
+pub use self::bucket::TokenBucket;
+pub use self::connection::{Connection, Reservation, read_cpu_clock_us};
 use self::recent_ids::RecentIds;
 use crate::Limits;
 

@@ -148,6 +148,11 @@ impl Api {
         MemberIndexer::open(self.state.clone(), directory)
     }
 
+    /// Limits the CPU time of all scans, and of the feeds of old blocks, together. Only the first call counts.
+    pub fn limit_history_reads(&self, cpu_time_us: Rate) {
+        self.state.blocks.limit_history_reads(cpu_time_us);
+    }
+
     /// Returns what maintains the identity record in `directory`. A server has at most one.
     pub fn create_recorder(&self, directory: &Path) -> IdentityRecorder {
         IdentityRecorder::new(self.state.clone(), directory.into())

@@ -4,6 +4,7 @@
 
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,7 +19,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
 use crate::Limits;
-use crate::budget::Connection;
+use crate::blocks::{BlockSource, HistoryPermit};
+use crate::budget::{Connection, read_cpu_clock_us};
 use crate::error::{ApiError, ApiResult};
 use crate::extract::Caller;
 use crate::state::ServerState;
@@ -39,9 +41,17 @@ struct Scan {
     queued_bytes: watch::Sender<usize>,
     connection: Arc<Connection>,
     node_permits: Arc<Semaphore>,
-    /// With the end of its time slice.
-    node_permit: Mutex<Option<(OwnedSemaphorePermit, Instant)>>,
+    blocks: Arc<BlockSource>,
+    time_slice: Mutex<Option<TimeSlice>>,
+    /// The CPU clock of the scan's thread at the end of its previous time slice.
+    charged_until_us: AtomicU64,
     runtime: Handle,
+}
+
+struct TimeSlice {
+    _node_permit: OwnedSemaphorePermit,
+    history_permit: Option<HistoryPermit>,
+    end: Instant,
 }
 
 pub type ScanOutput = BufWriter<ChunkSender>;
@@ -50,8 +60,19 @@ impl Scan {
     async fn acquire_node_permit(&self) {
         let _ = self.queued_bytes.subscribe().wait_for(|&bytes| bytes <= MAX_QUEUED_BYTES).await;
         self.connection.get_account().disk_read_bytes.wait_for_balance().await;
-        let permit = self.node_permits.clone().acquire_owned().await;
-        *self.node_permit.lock() = permit.ok().map(|permit| (permit, Instant::now() + TIME_SLICE));
+        let history_permit = self.blocks.acquire_history_permit().await;
+        let node_permit = self.node_permits.clone().acquire_owned().await.ok();
+        let end = Instant::now() + TIME_SLICE;
+        *self.time_slice.lock() =
+            node_permit.map(|_node_permit| TimeSlice { _node_permit, history_permit, end });
+    }
+
+    /// Only the scan's thread may call it.
+    fn release_node_permit(&self) {
+        let start_us = self.charged_until_us.swap(read_cpu_clock_us(), Ordering::Relaxed);
+        if let Some(permit) = self.time_slice.lock().take().and_then(|slice| slice.history_permit) {
+            permit.charge_cpu_time(start_us);
+        }
     }
 }
 
@@ -61,11 +82,11 @@ impl ChunkSender {
     pub fn wait_for_capacity(&self) -> io::Result<()> {
         let Self(scan) = self;
         let has_time =
-            scan.node_permit.lock().as_ref().is_some_and(|(_, end)| Instant::now() < *end);
+            scan.time_slice.lock().as_ref().is_some_and(|slice| Instant::now() < slice.end);
         if has_time && *scan.queued_bytes.borrow() <= MAX_QUEUED_BYTES {
             return Ok(());
         }
-        *scan.node_permit.lock() = None;
+        scan.release_node_permit();
         scan.runtime.block_on(async {
             tokio::select! {
                 biased;
@@ -106,7 +127,9 @@ pub async fn stream_scan(
         queued_bytes: queued_bytes.clone(),
         connection: connection.clone(),
         node_permits: state.scan_permits.clone(),
-        node_permit: Mutex::default(),
+        blocks: state.blocks.clone(),
+        time_slice: Mutex::default(),
+        charged_until_us: AtomicU64::new(0),
         runtime: Handle::current(),
     });
     let Limits { max_scans, max_scans_per_member, read_timeout, scan_timeout, .. } = state.limits;
@@ -136,6 +159,7 @@ pub async fn stream_scan(
         let mut output = BufWriter::with_capacity(CHUNK_BYTES, ChunkSender(scan));
         let result = connection
             .run_blocking(|| write_output(&state, &mut output).and_then(|()| Ok(output.flush()?)));
+        output.get_ref().0.release_node_permit();
         if let Err(error) = result.unwrap_or_else(|panic| Err(panic.into())) {
             let (ChunkSender(scan), _unsent_bytes) = output.into_parts();
             let _ = scan.chunks.send(Err(error));

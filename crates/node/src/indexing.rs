@@ -1,11 +1,14 @@
-//! The thread that builds the member index with a bounded share of a core and of the disk.
+//! The thread that builds the member index with a bounded share of a core and of the disk. Only archives
+//! and producers keep the index. See `journal/storage/member-index-roles.md`.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
-use hinterland_api::Api;
+use hinterland_api::{Api, Rate};
 use hinterland_history::IndexBudget;
+use hinterland_types::Role;
 
 use crate::disk_meter::refresh_budget;
 use crate::execution::StopSignal;
@@ -15,13 +18,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// The share of the time in which the thread works while no read has requested a block. Its waits for
 /// a processor count, so it takes less from a busy machine. See `journal/storage/member-index.md`.
-const TIME_SHARE: f64 = 0.03;
+const PRODUCER_TIME_SHARE: f64 = 0.03;
 const ARCHIVE_TIME_SHARE: f64 = 0.5;
+/// The other nodes read history from their log, in a tenth of a core.
+const HISTORY_CPU_TIME_US: Rate = Rate { per_second: 100_000, burst: 1_000_000 };
 
 pub(crate) struct IndexThread {
     pub api: Api,
     pub directory: PathBuf,
-    pub is_archive: bool,
+    pub role: Role,
     pub health: Arc<LocalHealth>,
     pub stop: StopSignal,
 }
@@ -30,11 +35,15 @@ impl IndexThread {
     /// An error does not stop the node, because reads then use the log.
     pub fn run_indexer(self) {
         hinterland_storage::lower_thread_priority();
+        let share = match self.role {
+            Role::Archive => ARCHIVE_TIME_SHARE,
+            Role::Producer => PRODUCER_TIME_SHARE,
+            Role::Validator | Role::Leader => return self.serve_without_index(),
+        };
         let mut indexer = match self.api.open_indexer(&self.directory) {
             Ok(indexer) => indexer,
             Err(error) => return tracing::error!(%error, "cannot open the member index"),
         };
-        let share = if self.is_archive { ARCHIVE_TIME_SHARE } else { TIME_SHARE };
         let mut resume_at = Instant::now();
         let mut delay = Duration::ZERO;
         while !self.stop.wait_timeout(delay) {
@@ -58,6 +67,16 @@ impl IndexThread {
                 }
             };
             resume_at = start + start.elapsed().div_f64(share);
+        }
+    }
+
+    /// Also deletes the index that an earlier release has built.
+    fn serve_without_index(self) {
+        self.api.limit_history_reads(HISTORY_CPU_TIME_US);
+        if let Err(error) = fs::remove_dir_all(&self.directory)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "cannot delete the member index");
         }
     }
 }

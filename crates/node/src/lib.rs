@@ -9,7 +9,7 @@
 //! | `executor-worker` | Replaying or building one block with batches. Another starts when all are busy |
 //! | `storage` | Appends, `fdatasync` and pruning |
 //! | `checkpoint` | Writing checkpoints |
-//! | `member-index` | Indexing final results by member |
+//! | `member-index` | Indexing final results by member, on archives and producers |
 //! | `scrub` | On an archive, searching the log for damage |
 //! | `watermark` | On a validator, the periodic writes of the watermark |
 //! | `api` | HTTP |

@@ -142,7 +142,7 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         let indexing = IndexThread {
             api: api.clone(),
             directory: config.data_directory.join("members"),
-            is_archive: config.is_archive(),
+            role: config.node.role,
             health: handle.health.clone(),
             stop: self.create_stop_signal(),
         };

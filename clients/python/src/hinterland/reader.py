@@ -46,6 +46,7 @@ T = TypeVar("T")
 # How long after its gate closure the ledger retains a final result.
 _RESULT_RETENTION_S = 3600
 # A read synchronizes the height if the latest verified block is older than this.
+_MAX_RECENT_BLOCK_COUNT = 8
 _MAX_BLOCK_AGE_S = 2
 # Bounds the requests that wait for a block while the chain is stalled.
 _MAX_FEED_REQUEST_COUNT = 8
@@ -90,7 +91,8 @@ class Reader:
         self._epoch_finder = EpochFinder(chain, transport)
         self._failover = Failover(chain, self._epoch_finder.start_search, "validator", "archive", "producer", "leader")
         self._validators = Failover(chain, self._epoch_finder.start_search, "validator")
-        self._block_sources = Failover(chain, self._epoch_finder.start_search, "archive", "validator")
+        # Only archives and producers index old blocks by member.
+        self._block_sources = Failover(chain, self._epoch_finder.start_search, "archive", "producer", "validator")
         self._archives = Failover(chain, self._epoch_finder.start_search, "archive")
         self._archives_and_producers = Failover(chain, self._epoch_finder.start_search, "archive", "producer")
 
@@ -226,7 +228,7 @@ class Reader:
                 raise UnconfirmedError("old results cannot be determined until further nodes have searched the blocks")
 
         # Faulty nodes cannot occupy all requests.
-        max_count = self._get_agreement_count() + len(self._archives.list_nodes())
+        max_count = self._get_agreement_count() + len(self._archives_and_producers.list_nodes())
         self._call_nodes(request, deadline, Hedging(max_count=max_count), self._block_sources)
 
     def find_pending(self, identity: Identity, deadline: float) -> Confirmation | None:
@@ -325,20 +327,24 @@ class Reader:
             if not blocks:
                 raise VerificationError(f"the page from height {from_height} is empty despite min_height")
             block_count = len(page["blocks"])
-            # A follower's `verified_height` comes from these pages, so only the clock shows that they lag.
-            is_lagging = self._transport.get_time_s() - self._header_time_s > _MAX_BLOCK_AGE_S
             is_latest = from_height + block_count > self.verified_height
-            if block_count < _MIN_PAGE_BLOCKS and (is_lagging or not is_latest):
+            if block_count < _MIN_PAGE_BLOCKS and (self._is_lagging() or not is_latest):
                 short_page_nodes.append(node)
             return blocks[::-1]
 
         # A node answers only when it has the block.
         wait_s = self._chain.parameters["block_interval_ms"] / 1000 if from_height > self.verified_height else 0
         hedging = Hedging(first_delay_s=Hedging.first_delay_s + wait_s, max_count=_MAX_FEED_REQUEST_COUNT)
-        page_blocks = self._call_nodes(request, deadline, hedging)
+        is_history = self._is_lagging() or from_height + _MAX_RECENT_BLOCK_COUNT < self.verified_height
+        failover = self._block_sources if is_history else self._failover
+        page_blocks = self._call_nodes(request, deadline, hedging, failover)
         for node in short_page_nodes:
-            self._failover.demote_node(node)
+            failover.demote_node(node)
         return page_blocks
+
+    def _is_lagging(self) -> bool:
+        """A follower's `verified_height` comes from its pages, so only the clock shows that they lag."""
+        return self._transport.get_time_s() - self._header_time_s > _MAX_BLOCK_AGE_S
 
     def _call_nodes(
         self,

@@ -41,7 +41,8 @@ fn read_thread_cpu_time() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
-fn read_cpu_clock_us() -> u64 {
+/// Returns the CPU time of the calling thread.
+pub fn read_cpu_clock_us() -> u64 {
     read_thread_cpu_time().as_micros() as u64
 }
 

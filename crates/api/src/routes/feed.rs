@@ -171,7 +171,7 @@ impl Prover {
                 let frame = FeedFrame::Results(Box::new(self.state.apply_fault(results)));
                 Ok((frame.encode_prefixed(), self))
             };
-            return blocks.rebuilds.run_task(read_frame).await;
+            return blocks.run_feed_read(height, read_frame).await;
         }
         self.reader = MemberReader::new(self.participant_index);
         let block = blocks.load_feed_block(height, self.participant_index).await?;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use futures_util::future::join_all;
-use hinterland_api::MemberIndexer;
+use hinterland_api::{MemberIndexer, Rate};
 use hinterland_api_types::*;
 use hinterland_types::*;
 use serde_json::{Value, json};
@@ -94,6 +94,38 @@ fn index_blocks(indexer: &mut MemberIndexer) -> usize {
 
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[tokio::test]
+async fn reads_are_the_same_within_a_history_budget() {
+    let mut server = start_server().await;
+    add_blocks(&mut server, "a");
+    let expected = read_all(&server).await;
+    server.api.limit_history_reads(Rate { per_second: 500_000, burst: 0 });
+    assert!(read_all(&server).await == expected);
+}
+
+#[tokio::test]
+async fn scan_or_old_feed_exhausts_the_history_budget_of_all_members_but_delays_no_current_read() {
+    for starts_with_feed in [false, true] {
+        let mut server = TestServer::start_with(create_config(|limits| {
+            (limits.max_cache_bytes, limits.scan_timeout) = (0, SHORT_TIMEOUT);
+        }))
+        .await;
+        add_blocks(&mut server, "a");
+        (0..125).for_each(|_| drop(server.finalize_block(&[])));
+        server.api.limit_history_reads(Rate { per_second: 1, burst: 0 });
+        let page_path = "/v1/feed/page?from_height=2";
+        if starts_with_feed {
+            FeedReader::open(&server, "?from_height=2", "utility-000").await.read_results().await;
+        } else {
+            assert_eq!(server.get(page_path, "utility-000").await.status, 200);
+        }
+        server.get(page_path, "utility-001").await.assert_error(429, "overloaded", "scans");
+        let trade_path = "/v1/trades/utility-000/utility-001/a-agreed-0";
+        assert_eq!(server.get(trade_path, "utility-001").await.status, 200);
+        FeedReader::open(&server, "?from_height=100", "utility-001").await.read_results().await;
+    }
 }
 
 #[tokio::test]

@@ -102,19 +102,44 @@ fn check_reads_with_lying_archives(archives: &[&'static str]) {
     assert!(output.stderr.contains("net cash 60.00000"), "{output:?}");
 }
 
+/// Writes `liars.json`, in which each node of `roles` has the URL of a liar.
+fn write_genesis_with_liars(workspace: &Workspace, roles: &[Role]) {
+    // The chain id does not cover the URLs.
+    let mut genesis = fs::read_to_string(workspace.resolve_path("net/genesis.json")).unwrap();
+    for node in workspace.open_devnet().nodes().iter().filter(|node| roles.contains(&node.role)) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}\"", listener.local_addr().unwrap());
+        genesis = genesis.replace(&format!("{}\"", node.api_url), &url);
+        spawn_liar(listener, get_address(workspace, &node.name.to_string()));
+    }
+    workspace.write_file("liars.json", &genesis);
+}
+
+#[test]
+fn statement_comes_from_a_producer_and_a_validator_deletes_its_member_index() {
+    let workspace = Workspace::with_devnet("");
+    let (day, _) = settle_opposite_trades(&workspace);
+    write_genesis_with_liars(&workspace, &[Role::Validator]);
+    let member = "--genesis liars.json --key net/keys/utility-000.secret.json --as utility-000";
+    let output =
+        workspace.run_command(&format!("statement {member} --day {day} --time-zone UTC"), 0);
+    assert!(output.stderr.contains("net cash 60.00000"), "{output:?}");
+    assert!(!output.stderr.contains("omits"), "{output:?}");
+
+    let get_directory = |node| workspace.get_node(node).data_directory.join("members");
+    assert!(get_directory("producer-0").exists() && !get_directory("validator-0").exists());
+    workspace.signal_node("validator-0", Signal::SIGKILL);
+    fs::create_dir(get_directory("validator-0")).unwrap();
+    fs::write(get_directory("validator-0").join("1-2.v1.members"), "index").unwrap();
+    workspace.run_command("devnet start --dir net validator-0", 0);
+    wait_for_value("the deletion", || (!get_directory("validator-0").exists()).then_some(()));
+}
+
 #[test]
 fn statement_and_lookup_fail_if_every_node_omits_the_trades() {
     let workspace = Workspace::with_devnet("--archives 2");
     let (day, _) = settle_opposite_trades(&workspace);
-    // The chain id does not cover the URLs.
-    let mut genesis = fs::read_to_string(workspace.resolve_path("net/genesis.json")).unwrap();
-    for node in workspace.open_devnet().nodes() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let url = format!("http://{}\"", listener.local_addr().unwrap());
-        genesis = genesis.replace(&format!("{}\"", node.api_url), &url);
-        spawn_liar(listener, get_address(&workspace, &node.name.to_string()));
-    }
-    workspace.write_file("liars.json", &genesis);
+    write_genesis_with_liars(&workspace, &Role::ALL);
     workspace.write_file("day.csv", "earlier");
     let member = "--genesis liars.json --key net/keys/utility-000.secret.json --as utility-000";
     for command in [

@@ -13,6 +13,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::query::HISTORY_ROLES;
 use super::{ChainReader, convert_answer};
 use crate::ReadError;
 use crate::failover::{HEDGE_DELAY, REQUEST_TIMEOUT, TIME_PER_BYTE};
@@ -122,10 +123,7 @@ impl Download {
 impl ChainReader {
     /// Lists the nodes that serve old blocks, starting with those that do not vote.
     pub fn list_history_nodes(&self) -> Vec<NodeId> {
-        self.list_nodes(
-            &[Role::Archive, Role::Validator, Role::Producer],
-            self.get_preferred_index(),
-        )
+        self.list_nodes(&HISTORY_ROLES, self.get_preferred_index())
     }
 
     /// Returns the first of `nodes` whose status request succeeds or fails without a timeout. The

@@ -86,7 +86,8 @@ impl ChainReader {
             }
             self.verify_page(page.blocks, participant, from_height)
         };
-        let read = async { convert_answer(&path, self.query_read_nodes(query).await) };
+        let lag = min_height.0.saturating_sub(cursor.height.0);
+        let read = async { convert_answer(&path, self.query_block_sources(lag, query).await) };
         let blocks = self.read_unless_restored(cursor, read).await?;
         match blocks.first() {
             Some(first) => cursor.check_block(first.parent_id)?,

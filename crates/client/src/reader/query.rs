@@ -14,6 +14,12 @@ use crate::ReadError;
 use crate::failover::{Answer, get_error_kind, query_nodes};
 use crate::transport::NodeError;
 
+/// A reader that lags by at most this many blocks uses the validators, which outnumber the other nodes.
+const MAX_RECENT_BLOCK_COUNT: u64 = 8;
+const READ_ROLES: [Role; 3] = [Role::Validator, Role::Archive, Role::Producer];
+/// Only archives and producers index old blocks by member.
+pub(super) const HISTORY_ROLES: [Role; 3] = [Role::Archive, Role::Producer, Role::Validator];
+
 impl ChainReader {
     pub(crate) async fn read_json<R: JsonResponse, T>(
         &self,
@@ -42,24 +48,42 @@ impl ChainReader {
         self.query_read_nodes(query).await
     }
 
-    /// The nodes refuse the expiry of a token if the client's clock is wrong, so this then learns the
-    /// chain's time and repeats `query`, which signs another.
     pub(super) async fn query_read_nodes<T, F: Future<Output = Result<T, NodeError>>>(
         &self,
+        query: impl Fn(NodeId) -> F,
+    ) -> Answer<T> {
+        self.query_with_token(&READ_ROLES, query).await
+    }
+
+    /// Like [`Self::query_read_nodes`], for consecutive blocks that start `lag` blocks ago.
+    pub(super) async fn query_block_sources<T, F: Future<Output = Result<T, NodeError>>>(
+        &self,
+        lag: u64,
+        query: impl Fn(NodeId) -> F,
+    ) -> Answer<T> {
+        let roles = if lag > MAX_RECENT_BLOCK_COUNT { &HISTORY_ROLES } else { &READ_ROLES };
+        self.query_with_token(roles, query).await
+    }
+
+    /// The nodes refuse the expiry of a token if the client's clock is wrong, so this then learns the
+    /// chain's time and repeats `query`, which signs another.
+    async fn query_with_token<T, F: Future<Output = Result<T, NodeError>>>(
+        &self,
+        roles: &[Role],
         query: impl Fn(NodeId) -> F,
     ) -> Answer<T> {
         let has_wrong_expiry = |(_, result): &Answer<T>| {
             matches!(self.credentials(), Credentials::Key { .. })
                 && result.as_ref().is_err_and(NodeError::is_caused_by_expiry)
         };
-        let answer = self.query_preferred_nodes(&query).await;
+        let answer = self.query_from_preferred(roles, &query).await;
         if !has_wrong_expiry(&answer) {
             return answer;
         }
         drop(answer);
         // The second query reports any failure.
         let _ = self.synchronize_height().await;
-        match self.query_preferred_nodes(&query).await {
+        match self.query_from_preferred(roles, &query).await {
             answer if !has_wrong_expiry(&answer) => answer,
             // A retry succeeds once a quorum tells the time.
             (node, result) => (node, result.map_err(NodeError::from_transport)),
@@ -70,9 +94,16 @@ impl ChainReader {
         &self,
         query: impl Fn(NodeId) -> F,
     ) -> Answer<T> {
-        let roles = [Role::Validator, Role::Archive, Role::Producer];
+        self.query_from_preferred(&READ_ROLES, query).await
+    }
+
+    async fn query_from_preferred<T, F: Future<Output = Result<T, NodeError>>>(
+        &self,
+        roles: &[Role],
+        query: impl Fn(NodeId) -> F,
+    ) -> Answer<T> {
         let first_index = self.get_preferred_index();
-        let answer = self.query_roles(&roles, first_index, self.read_timeout(), query).await;
+        let answer = self.query_roles(roles, first_index, self.read_timeout(), query).await;
         self.0.preferred_index.store(answer.0.index.into(), Ordering::Relaxed);
         answer
     }

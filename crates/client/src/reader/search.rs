@@ -17,6 +17,7 @@ use hinterland_client_core::quorum::{Quorum, QuorumRead};
 use hinterland_types::{Height, Name, NodeId, Role, VerifiedResults};
 use tokio::time::{sleep, timeout};
 
+use super::query::HISTORY_ROLES;
 use super::{ChainReader, convert_answer};
 use crate::failover::{Answer, HEDGE_DELAY, REQUEST_TIMEOUT, run_until_silent};
 use crate::transport::{NodeError, Payload};
@@ -55,8 +56,7 @@ impl<'a> ResultSearch<'a> {
     /// Asks one node at a time until one has searched all heights. Its proofs decide the queries that
     /// have a delivery, so that no other node has to send them.
     pub async fn query_single_node(&self, received_bytes: Arc<AtomicUsize>) {
-        let roles = [Role::Archive, Role::Validator];
-        for node in self.reader.list_nodes(&roles, rand::random::<u16>().into()) {
+        for node in self.reader.list_nodes(&HISTORY_ROLES, rand::random::<u16>().into()) {
             if self.query_node(node, received_bytes.clone()).await.is_ok() {
                 return;
             }
@@ -215,12 +215,12 @@ impl<'a> ResultSearch<'a> {
         }
     }
 
-    /// Completes the search of a party while the validators have pruned the blocks and an archive is
-    /// down. Returns `None` if that cannot be the case, or after a restore.
+    /// Completes the search of a party while an archive is down or there is none, because validators
+    /// search slowly and may have pruned the blocks. Returns `None` for any other reader, or after a restore.
     async fn scan_feed(&self) -> Option<()> {
         let &Credentials::Key { name, .. } = self.reader.credentials() else { return None };
         let admission_height = self.reader.get_directory().find_participant(name)?.admission_height;
-        if self.queries[0].select_party(name) != name || self.reader.list_archives().is_empty() {
+        if self.queries[0].select_party(name) != name {
             return None;
         }
         sleep(FEED_DELAY).await;

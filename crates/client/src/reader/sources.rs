@@ -10,7 +10,7 @@ use super::ChainReader;
 
 const ROUND_DELAY: Duration = Duration::from_secs(1);
 
-/// Yields each responsive node once per round, starting with the archives. The rounds end once all
+/// Yields each responsive node once per round, starting with the archives and producers. The rounds end once all
 /// nodes are excluded, or `timeout` after the first round without progress.
 pub struct HistorySources {
     reader: ChainReader,
