@@ -46,8 +46,9 @@ T = TypeVar("T")
 # How long after its gate closure the ledger retains a final result.
 _RESULT_RETENTION_S = 3600
 # A read synchronizes the height if the latest verified block is older than this.
-_MAX_RECENT_BLOCK_COUNT = 8
 _MAX_BLOCK_AGE_S = 2
+# Feed pages from more blocks ago are history.
+_MAX_RECENT_BLOCK_COUNT = 8
 # Bounds the requests that wait for a block while the chain is stalled.
 _MAX_FEED_REQUEST_COUNT = 8
 # After a shorter page that omits final blocks, another node gets the next request.

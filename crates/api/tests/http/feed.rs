@@ -227,20 +227,19 @@ fn decoder_waits_for_a_whole_frame_and_rejects_a_malformed_one() {
 
 #[tokio::test]
 async fn feed_that_starts_at_a_damaged_block_gets_an_error() {
-    const TRADE_ID: &str = "damaged-trade";
     for query in ["", "&session=0000000000000000"] {
         let mut server = TestServer::start_with(create_config(|limits| {
             (limits.max_cache_bytes, limits.first_frame_timeout) = (0, limits.read_timeout);
         }))
         .await;
-        server.confirm_trade("exchange", TRADE_ID);
+        let signature = server.confirm_trade("exchange", "damaged").batches()[0].signature().0;
         server.finalize_block(&[]);
         for path in server.directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path()) {
             let content = std::fs::read(&path).unwrap_or_default();
-            let mut windows = content.windows(TRADE_ID.len());
-            if let Some(offset) = windows.position(|bytes| bytes == TRADE_ID.as_bytes()) {
+            let mut windows = content.windows(signature.len());
+            if let Some(offset) = windows.position(|bytes| bytes == signature) {
                 let file = std::fs::File::options().write(true).open(path).unwrap();
-                file.write_all_at(b"X", offset as u64).unwrap();
+                file.write_all_at(&[!signature[0]], offset as u64).unwrap();
             }
         }
         let answer = server.get(&format!("/v1/feed?from_height=1{query}"), "utility-000").await;
