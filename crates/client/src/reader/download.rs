@@ -182,6 +182,7 @@ impl ChainReader {
 
 #[cfg(test)]
 mod tests {
+    use hinterland_types::Role;
     use hinterland_types::testing::Fixture;
 
     use super::*;
