@@ -113,7 +113,7 @@ impl Devnet {
             Authority::Operators => self.list_possible_operators()?,
             Authority::Participant(name) => vec![name],
         };
-        for signer in signers {
+        for signer in signers.into_iter().chain(signed.transaction.action.get_cosigner()) {
             signed.add_signature(&self.chain, signer, &self.read_member_key(signer)?);
         }
         Ok(())

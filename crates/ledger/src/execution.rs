@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use hinterland_types::{
-    Batch, Block, BlockHeader, Chain, IdentityDigest, IndexEntry, Intent, Outcome, ResultTree,
+    Batch, Block, BlockHeader, BlockResults, Chain, IdentityDigest, IndexEntry, Intent, ResultTree,
     RulesVersion, compute_payload_root, iter_transactions,
 };
 
+use crate::administration::BookingContext;
 use crate::entries::BlockEntries;
 use crate::identity_table::IdentityTable;
 use crate::parallel::Parallelism;
@@ -49,8 +50,8 @@ impl History<'_> {
 pub(crate) enum OutcomeSource<'a> {
     /// The rules decide.
     Rules(History<'a>),
-    /// One unverified outcome per confirmation.
-    WriteSet(&'a [Outcome]),
+    /// Its outcomes are unverified.
+    WriteSet(&'a BlockResults),
 }
 
 pub(crate) struct Execution {
@@ -93,7 +94,8 @@ pub(crate) fn execute_block(
     source: &OutcomeSource,
 ) -> Result<Execution, InvalidBlock> {
     let confirmation_count: usize = batches.iter().map(|batch| batch.trade_count()).sum();
-    if matches!(source, OutcomeSource::WriteSet(outcomes) if outcomes.len() != confirmation_count) {
+    if matches!(source, OutcomeSource::WriteSet(results) if results.outcomes.len() != confirmation_count)
+    {
         return Err(InvalidBlock::WrongWriteSet { field: "the length of outcomes" });
     }
     let rules = rules_version.get_rules();
@@ -111,11 +113,14 @@ pub(crate) fn execute_block(
     let chain = &find_child_epoch(chain, parent)?;
     let mut transition = Transition::begin(chain, parent, template.slot, rules, batches);
     let expired = &transition.entries.added;
-    let mut identities = IdentityTable::with_capacity(expired.len() + confirmation_count);
+    let booked_count: usize =
+        iter_transactions(batches).map(|t| t.action.get_booked_trades().len()).sum();
+    let mut identities =
+        IdentityTable::with_capacity(expired.len() + confirmation_count + booked_count);
     expired.iter().for_each(|entry| identities.push_item(entry.identity));
     let (history, mut given_outcomes) = match source {
         OutcomeSource::Rules(history) => (Some(history), [].iter()),
-        OutcomeSource::WriteSet(outcomes) => (None, outcomes.iter()),
+        OutcomeSource::WriteSet(results) => (None, results.outcomes.iter()),
     };
     let trade_batches = batches.iter().filter(|batch| batch.transaction().is_none());
     let resolved_batches = trade_batches
@@ -132,7 +137,12 @@ pub(crate) fn execute_block(
             }
         })
     })?;
-    iter_transactions(batches).for_each(|transaction| transition.execute_transaction(transaction));
+    for batch in batches {
+        let Some(transaction) = batch.transaction() else { continue };
+        let context =
+            &mut BookingContext { identities: &mut identities, source, signer: batch.signer() };
+        transition.execute_transaction(transaction, context);
+    }
     transition.complete_rotations(batches);
 
     let node_change = transition.governance.node_change;

@@ -113,7 +113,7 @@ impl Ledger {
         }
         let (template, parent) = self.validate_payload(block)?;
         let chain = &self.finalized.chain;
-        let source = OutcomeSource::WriteSet(&results.outcomes);
+        let source = OutcomeSource::WriteSet(&results);
         let execution = reproduce_block(chain, parent, &template, block, &source)?;
         check_write_set(&results, execution.tree.results())?;
         self.executed.insert(block.id(), (block.clone(), execution.into()));

@@ -88,7 +88,12 @@ impl Positions {
 
     /// Applies the `changes` of one block, and drops the positions of deliveries before `cutoff`.
     pub fn update(&mut self, hasher: &mut LeafHasher, changes: &[PositionChange], cutoff: u64) {
-        if self.change_count + changes.len() >= MERGE_CHANGE_COUNT || self.get_min_expiry() < cutoff
+        // A cancellation or a booked trade can have a delivery that has left the state.
+        let has_old_change =
+            || changes.iter().any(|change| u64::from(change.delivery_start.0) < cutoff);
+        if self.change_count + changes.len() >= MERGE_CHANGE_COUNT
+            || self.get_min_expiry() < cutoff
+            || has_old_change()
         {
             *self =
                 Self::from_trie(self.merge_changes(hasher, changes).remove_expired(hasher, cutoff));

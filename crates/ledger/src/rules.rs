@@ -98,7 +98,9 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
 
 /// 8. No party's exposure rises above its credit limit plus its collateral.
 fn check_credit(transition: &Transition, request: &Request) -> Outcome {
-    match find_overexposed_party(transition, &request.trade, request.indexes) {
+    let Request { trade, indexes, .. } = request;
+    let is_overexposed = |&party: &usize| !is_trade_covered(transition, trade, *indexes, party);
+    match [indexes.buyer, indexes.seller].into_iter().find(is_overexposed) {
         None => Outcome::Settled,
         // The trade may be within the limit that the operators are about to set.
         Some(party) if transition.is_credit_limit_unset(party) => Outcome::Suspended,
@@ -106,27 +108,25 @@ fn check_credit(transition: &Transition, request: &Request) -> Outcome {
     }
 }
 
-/// Returns the index of the first party whose headroom does not cover `trade`.
-#[inline]
-fn find_overexposed_party(
+/// Returns whether the headroom of the buyer or seller with the index `party` covers `trade`.
+#[inline(always)]
+pub(crate) fn is_trade_covered(
     transition: &Transition,
     trade: &TradeRef,
-    TradeIndexes { buyer, seller, zone }: TradeIndexes,
-) -> Option<usize> {
+    indexes: TradeIndexes,
+    party: usize,
+) -> bool {
     let Amount(amount) = trade.compute_amount();
-    let Some(risk_price) = transition.clearing.find_risk_price(zone) else {
-        let payer = if amount < 0 { seller } else { buyer };
-        return (amount.abs() > transition.get_headroom(payer).0).then_some(payer);
+    let is_seller = party == indexes.seller;
+    let payment = if is_seller { -amount } else { amount };
+    let Some(risk_price) = transition.clearing.find_risk_price(indexes.zone) else {
+        let is_payer = is_seller == (amount < 0);
+        return !is_payer || payment <= transition.get_headroom(party).0;
     };
-    let [purchase, sale] = trade.list_position_changes(zone);
-    let max_short_increase = i128::from(trade.quantity_mwh.0) * i128::from(risk_price.0);
-    let sides = [(buyer, amount, purchase, 0), (seller, -amount, sale, max_short_increase)];
-    sides.into_iter().find_map(|(party, payment, change, max_short_increase)| {
-        let max_increase = transition.get_headroom(party).0.max(0);
-        // The bound spares a party that is far from its limit the lookup of its positions.
-        let is_covered = payment + max_short_increase <= max_increase
-            || payment + transition.clearing.predict_exposure_change(party, &change).0
-                <= max_increase;
-        (!is_covered).then_some(party)
-    })
+    let max_increase = transition.get_headroom(party).0.max(0);
+    let change = trade.list_position_changes(indexes.zone)[usize::from(is_seller)];
+    // This bound spares a party that is far from its limit the lookup of its positions.
+    let max_short_increase = -i128::from(change.quantity_mwh.0.min(0)) * i128::from(risk_price.0);
+    payment + max_short_increase <= max_increase
+        || payment + transition.clearing.predict_exposure_change(party, &change).0 <= max_increase
 }

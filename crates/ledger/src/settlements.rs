@@ -4,7 +4,8 @@
 use hinterland_types::{DeliveryDay, HeadEvent, PositionChange, Quantity};
 
 struct Settlement {
-    event: HeadEvent,
+    /// Absent for a cancellation.
+    event: Option<HeadEvent>,
     /// The change of the buyer's position.
     purchase: PositionChange,
     /// The participant indexes of the buyer and the seller.
@@ -21,7 +22,12 @@ impl SettlementLog {
     /// The first of `parties` gets `purchase`, the second its opposite, and both get `event` on the
     /// day of its delivery.
     #[inline]
-    pub fn push(&mut self, parties: [usize; 2], purchase: PositionChange, event: HeadEvent) {
+    pub fn push(
+        &mut self,
+        parties: [usize; 2],
+        purchase: PositionChange,
+        event: Option<HeadEvent>,
+    ) {
         self.0.push(Settlement { event, purchase, parties: parties.map(|index| index as u32) });
     }
 
@@ -80,10 +86,11 @@ impl PartySettlements {
     ) {
         let get_day_and_event = |&Side(side): &Side| {
             let Settlement { event, purchase, .. } = &self.settlements[side as usize / 2];
-            (DeliveryDay::containing(purchase.delivery_start), event)
+            Some((DeliveryDay::containing(purchase.delivery_start), event.as_ref()?))
         };
-        let mut sides =
-            Vec::from_iter(self.get_sides(participant_index).iter().map(get_day_and_event));
+        let own_sides = self.get_sides(participant_index);
+        let mut sides = Vec::with_capacity(own_sides.len());
+        sides.extend(own_sides.iter().filter_map(get_day_and_event));
         sides.sort_by_key(|&(day, _)| day);
         for sides in sides.chunk_by(|left, right| left.0 == right.0) {
             visit(sides[0].0, &Vec::from_iter(sides.iter().map(|&(_, &event)| event)));

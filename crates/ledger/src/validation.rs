@@ -118,7 +118,8 @@ impl<'a> PayloadValidator<'a> {
 fn count_rows(action: &AdminAction) -> usize {
     match action {
         AdminAction::CloseCycle { .. } => MAX_ROW_COUNT + 1,
-        _ => action.get_payment_rows().len(),
+        AdminAction::PostEntries { entries, .. } => entries.len(),
+        _ => action.count_row_outcomes(),
     }
 }
 

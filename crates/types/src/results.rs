@@ -227,12 +227,8 @@ pub(crate) fn hash_result_leaves<'a>(
 }
 
 impl Confirmation {
-    pub(crate) fn to_expired_result(&self) -> ResultRef<'_> {
-        ResultRef {
-            submitter: self.submitter,
-            outcome: Outcome::Expired,
-            trade: self.trade.to_ref(),
-        }
+    pub(crate) fn to_result(&self, outcome: Outcome) -> ResultRef<'_> {
+        ResultRef { submitter: self.submitter, outcome, trade: self.trade.to_ref() }
     }
 }
 

@@ -159,10 +159,11 @@ impl Fixture {
     /// Signs `action` for its authority. The transaction expires one hour after `slot` starts, and
     /// its nonce is the slot.
     pub fn sign_transaction(&self, action: AdminAction, slot: Slot) -> SignedTransaction {
-        let signers = match action.get_authority() {
+        let mut signers = match action.get_authority() {
             Authority::Operators => vec![get_operator_name(0), get_operator_name(1)],
             Authority::Participant(name) => vec![name],
         };
+        signers.extend(action.get_cosigner());
         let mut signed = SignedTransaction::new(Transaction {
             chain_id: self.chain.id(),
             nonce: Nonce(u128::from(slot.0).to_le_bytes()),

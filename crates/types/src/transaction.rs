@@ -15,7 +15,8 @@ use crate::{
     Amount, Chain, ChainId, Currency, DateTime, DeliveryDay, Directory, GateExtension,
     GenesisError, Hash, Height, LostBlocks, MAX_ACTION_BYTES, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT,
     MAX_ROW_COUNT, Name, NodeChange, Nonce, PaymentDirection, PaymentReference, PaymentRow, Price,
-    PublicKey, Quantity, RiskPrice, Signable, Signature, SignatureClaim, SigningKey, Timestamp,
+    PublicKey, Quantity, ResultLocation, RiskPrice, Signable, Signature, SignatureClaim,
+    SigningKey, Timestamp, Trade, TransferRow,
 };
 
 /// How far `expires_at` of a participant's transaction may be after the block that executes it.
@@ -148,6 +149,31 @@ pub enum AdminAction {
         amount: Amount,
         reference: PaymentReference,
     },
+    /// Reverses the trade that settled at `location`. The ledger no longer has its terms, so the signers
+    /// check them against its receipt.
+    CancelTrade {
+        trade: Box<Trade>,
+        location: ResultLocation,
+        replacement: Option<Box<Trade>>,
+    },
+    /// Admits a participant that belongs to the clearing house, such as its default fund.
+    OpenHouseAccount {
+        participant: Name,
+        public_key: PublicKey,
+        credit_limit: Amount,
+    },
+    /// Moves cash between members and house accounts. The amounts sum to zero.
+    PostEntries {
+        reference: PaymentReference,
+        entries: Vec<TransferRow>,
+    },
+    /// Books trades of the suspended `participant`, each with its own outcome. The other party is a
+    /// house account or `confirmed_by`, who signs too.
+    CloseOut {
+        participant: Name,
+        confirmed_by: Option<Name>,
+        trades: Vec<Trade>,
+    },
 }
 
 /// Who signs an action.
@@ -203,6 +229,7 @@ impl AdminAction {
         match *self {
             Self::AdmitParticipant { public_key, .. }
             | Self::RotateKey { public_key, .. }
+            | Self::OpenHouseAccount { public_key, .. }
             | Self::AddOperator { public_key, .. }
             | Self::AddAuditor { public_key, .. }
                 if public_key.has_small_order() =>
@@ -211,6 +238,7 @@ impl AdminAction {
             }
             Self::AdmitParticipant { credit_limit, .. }
             | Self::SetCreditLimit { credit_limit, .. }
+            | Self::OpenHouseAccount { credit_limit, .. }
                 if !(Amount(0)..=MAX_CREDIT_LIMIT).contains(&credit_limit) =>
             {
                 Err(Error::InvalidCreditLimit { credit_limit })
@@ -354,6 +382,16 @@ pub enum TransactionError {
     InvalidCollateral { collateral: Amount },
     #[error("amount {amount} pays an obligation, so it must be whole cents")]
     FractionalCents { amount: Amount },
+    #[error("the replacement has the buyer, the seller and the trade_id of the cancelled trade")]
+    ReusedTradeId,
+    #[error("participant {participant} is neither the buyer nor the seller")]
+    ForeignTrade { participant: Name },
+    #[error("participant {participant} has two rows with the same cycle, or two without one")]
+    RepeatedParticipant { participant: Name },
+    #[error("the amounts sum to {sum}; expected 0")]
+    UnbalancedEntries { sum: Amount },
+    #[error("signatures lacks that of confirmed_by {cosigner}")]
+    MissingCosigner { cosigner: Name },
     #[error("value_date {value_date} is after the year 9999")]
     InvalidValueDate { value_date: DeliveryDay },
     #[error(
@@ -395,16 +433,26 @@ impl SignedTransaction {
         let authority = self.transaction.action.get_authority();
         let transaction_id = self.transaction.compute_id();
         let is_valid = |entry: &&TransactionSignature| {
-            let key = directory.find_signing_key(authority, entry.signer);
+            let key = self.find_signing_key(directory, entry.signer);
             key.is_some_and(|key| chain.verify(key, &transaction_id, entry.signature))
         };
         let examined = self.signatures.iter().take(MAX_EXAMINED_SIGNATURES);
         let mut signatures = Vec::from_iter(examined.filter(is_valid).cloned());
         signatures.sort_by_key(|entry| entry.signer);
         signatures.dedup_by_key(|entry| entry.signer);
-        if signatures.len() >= directory.get_threshold(authority) {
+        let cosigner_count = usize::from(self.transaction.action.get_cosigner().is_some());
+        if signatures.len() >= directory.get_threshold(authority) + cosigner_count {
             self.signatures = signatures;
         }
+    }
+
+    fn find_signing_key(&self, directory: &Directory, signer: Name) -> Option<PublicKey> {
+        let action = &self.transaction.action;
+        let cosigner = action.get_cosigner().filter(|&cosigner| cosigner == signer);
+        directory.find_signing_key(
+            cosigner.map_or(action.get_authority(), Authority::Participant),
+            signer,
+        )
     }
 
     /// Checks everything except expiry and the signatures, which it returns for verification.
@@ -425,7 +473,11 @@ impl SignedTransaction {
             return Err(TransactionError::RepeatedSigner { signer: pair[1].signer });
         }
         let authority = transaction.action.get_authority();
-        let count = signatures.len();
+        let cosigner = transaction.action.get_cosigner();
+        let count = signatures.iter().filter(|entry| Some(entry.signer) != cosigner).count();
+        if let Some(cosigner) = cosigner.filter(|_| count == signatures.len()) {
+            return Err(TransactionError::MissingCosigner { cosigner });
+        }
         let threshold = directory.get_threshold(authority);
         let is_exempt =
             count == 0 && matches!(transaction.action, AdminAction::RevealReferences { .. });
@@ -434,7 +486,7 @@ impl SignedTransaction {
         }
         let digest = chain.compute_digest(&transaction.compute_id());
         let create_claim = |&TransactionSignature { signer, signature }| {
-            let public_key = directory.find_signing_key(authority, signer);
+            let public_key = self.find_signing_key(directory, signer);
             let public_key =
                 public_key.ok_or(TransactionError::ForeignSigner { signer, authority })?;
             Ok((signer, SignatureClaim { public_key, digest, signature }))
@@ -496,4 +548,14 @@ pub enum TransactionOutcome {
     /// No payment of rules version 4 has the reference, the participant, the direction and the amount.
     UnknownPayment,
     AlreadyReversed,
+    /// The trade is not well formed or is beyond the horizon, or its `location` is not in an earlier block.
+    InvalidTrade,
+    AlreadyCancelled,
+    /// The identity of a trade to book is pending, has a retained result, or has been booked before.
+    TradeIdInUse,
+    NotSuspended,
+    /// The other party of a close-out is no house account, and has not signed.
+    NotConfirmed,
+    /// No row of `post_entries` has a house account.
+    NoHouseAccount,
 }

@@ -37,7 +37,7 @@ impl BlockResults {
             let action = &signed.transaction.action;
             let details = action.is_clearing().then(|| TransactionDetails {
                 signers: signed.signatures.iter().map(|entry| entry.signer).collect(),
-                row_outcomes: row_outcomes.by_ref().take(action.get_payment_rows().len()).collect(),
+                row_outcomes: row_outcomes.by_ref().take(action.count_row_outcomes()).collect(),
             });
             (&signed.transaction, outcome, details)
         })

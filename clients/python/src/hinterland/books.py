@@ -6,7 +6,15 @@ from decimal import Decimal
 
 from hinterland import formats
 from hinterland.accounts import verify_account
-from hinterland.encoding import AMOUNT_SCALE, Json, convert_to_units, encode_u32, parse_decimal, require_type
+from hinterland.encoding import (
+    AMOUNT_SCALE,
+    Json,
+    convert_to_units,
+    encode_u32,
+    encode_u64,
+    parse_decimal,
+    require_type,
+)
 from hinterland.errors import require_equal
 from hinterland.merkle import PartialTree, compute_trie_root, hash_leaf, hash_node
 
@@ -59,8 +67,9 @@ def _convert_amount(value: Json) -> int:
 
 
 def _verify_proof(state_root: str, proof: Json) -> None:
-    roots = formats.encode_hash(proof["books_root"]) + formats.encode_hash(proof["cycles_root"])
-    clearing_root = hash_leaf(15, formats.encode_clearing_terms(proof["terms"]) + roots)
+    roots = b"".join(formats.encode_hash(proof[f"{name}_root"]) for name in ("books", "cycles", "cancellations"))
+    terms = formats.encode_clearing_terms(proof["terms"])
+    clearing_root = hash_leaf(15, terms + encode_u64(proof["last_cancellation_height"]) + roots)
     root = hash_node(clearing_root, formats.encode_hash(proof["core_digest"]))
     for sibling_name in ("heads_root", "settings_digest", "directory_digest", "accounts_root"):
         root = hash_node(formats.encode_hash(proof[sibling_name]), root)

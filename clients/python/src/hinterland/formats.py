@@ -52,7 +52,8 @@ _encode_direction = create_enum_encoder("from_participant", "to_participant")
 _encode_outcome_tag = create_enum_encoder(
     "pending", *SHARED_OUTCOMES, "duplicate", *_REFUSALS, "withdrawn", "not_pending", "outside_limits"
 )
-_encode_duplicate = create_struct_encoder(duplicate=create_struct_encoder(height=encode_u64, leaf_index=encode_u32))
+encode_location = create_struct_encoder(height=encode_u64, leaf_index=encode_u32)
+_encode_duplicate = create_struct_encoder(duplicate=encode_location)
 
 
 def encode_outcome(value: Json) -> bytes:
@@ -301,10 +302,22 @@ encode_book = create_struct_encoder(
     salt=encode_salt,
     participant_index=encode_u32,
     participant=encode_name,
+    is_house_account=encode_bool,
     collateral=encode_amount,
     short_exposure=encode_amount,
     unpaid_obligations=create_list_encoder(encode_obligation),
     paid_root=encode_hash,
+    cancellations_head=encode_hash,
+)
+encode_trade = create_struct_encoder(
+    trade_id=encode_string,
+    buyer=encode_name,
+    seller=encode_name,
+    zone=encode_name,
+    delivery_start=encode_quarter_hour,
+    duration_min=encode_u8,
+    quantity_mwh=encode_quantity,
+    price_per_mwh=encode_price,
 )
 _encode_payment_event = create_struct_encoder(
     direction=_encode_direction, amount=encode_amount, reference=encode_string, cycle=create_option_encoder(encode_name)
@@ -320,6 +333,10 @@ _encode_event = create_union_encoder(
     ),
     payment=_encode_payment_event,
     payment_reversal=_encode_payment_event,
+    cancellation=create_struct_encoder(trade=encode_trade, location=encode_location),
+    transfer=create_struct_encoder(
+        amount=encode_amount, reference=encode_string, cycle=create_option_encoder(encode_name)
+    ),
 )
 _encode_entries = create_list_encoder(
     create_struct_encoder(transaction_id=encode_hash, cash_change=encode_amount, event=_encode_event)

@@ -64,7 +64,9 @@ impl Transition<'_> {
             balance => (ToParticipant, balance.min(self.get_headroom(participant_index)).0),
         };
         let amount = Amount(limit - limit % CENT.0);
-        (amount >= CENT && book.unpaid_obligations.len() < MAX_UNPAID_OBLIGATION_COUNT)
+        (amount >= CENT
+            && !book.is_house_account
+            && book.unpaid_obligations.len() < MAX_UNPAID_OBLIGATION_COUNT)
             .then_some(CycleLine { participant: book.participant, direction, amount })
     }
 

@@ -2,18 +2,21 @@
 //! so a change affects confirmations and signatures from the next block. Only a gate extension also
 //! covers its own block.
 
+mod booked_trades;
 mod collateral;
 mod cycles;
 mod governance;
 mod lost_blocks;
 mod members;
 mod payments;
+mod transfers;
 
 use hinterland_types::TransactionOutcome as Outcome;
 use hinterland_types::{
     AdminAction, Amount, ClearingEntry, ClearingEvent, GateExtension, PaymentTerms, Transaction,
 };
 
+pub(crate) use self::booked_trades::BookingContext;
 use self::governance::ReaderRole;
 use self::members::move_name;
 use crate::cutoffs::is_in_retention;
@@ -30,15 +33,20 @@ pub(crate) fn require(condition: bool, refusal: Outcome) -> ActionResult {
 
 impl Transition<'_> {
     /// Decides and applies the block's next transaction, which has been verified.
-    pub fn execute_transaction(&mut self, transaction: &Transaction) {
+    pub fn execute_transaction(&mut self, transaction: &Transaction, context: &mut BookingContext) {
         self.transaction_id = transaction.compute_id();
-        let outcome = self.execute_action(&transaction.action).err().unwrap_or(Outcome::Applied);
+        let outcome =
+            self.execute_action(&transaction.action, context).err().unwrap_or(Outcome::Applied);
         self.records
             .insert_entry(Record::for_transaction(transaction, self.get_transaction_location()));
         self.results.transaction_outcomes.push(outcome);
     }
 
-    fn execute_action(&mut self, action: &AdminAction) -> ActionResult {
+    fn execute_action(
+        &mut self,
+        action: &AdminAction,
+        context: &mut BookingContext,
+    ) -> ActionResult {
         match *action {
             AdminAction::AdmitParticipant { participant, public_key, credit_limit } => {
                 self.admit_participant(participant, public_key, credit_limit)?;
@@ -112,6 +120,18 @@ impl Transition<'_> {
             AdminAction::ReversePayment { participant, direction, amount, ref reference } => {
                 self.reverse_payment(PaymentTerms { participant, direction, amount }, reference)?;
             }
+            AdminAction::CancelTrade { ref trade, location, ref replacement } => {
+                self.cancel_trade(context, trade, location, replacement.as_deref())?;
+            }
+            AdminAction::OpenHouseAccount { participant, public_key, credit_limit } => {
+                self.open_house_account(participant, public_key, credit_limit)?;
+            }
+            AdminAction::PostEntries { ref reference, ref entries } => {
+                self.post_entries(reference, entries)?
+            }
+            AdminAction::CloseOut { participant, confirmed_by, ref trades } => {
+                self.close_out(context, participant, confirmed_by, trades);
+            }
             AdminAction::AddAuditor { auditor, public_key } => {
                 self.add_reader(ReaderRole::Auditor, auditor, public_key)?;
             }
@@ -145,6 +165,10 @@ impl Transition<'_> {
     /// Like `post_cash`, and adds an entry to the participant's summary.
     fn post_entry(&mut self, participant_index: usize, cash_change: Amount, event: ClearingEvent) {
         self.post_cash(participant_index, cash_change);
+        self.add_entry(participant_index, cash_change, event);
+    }
+
+    fn add_entry(&mut self, participant_index: usize, cash_change: Amount, event: ClearingEvent) {
         let entries = self.clearing.results.entries.entry(participant_index as u32).or_default();
         entries.push(ClearingEntry { transaction_id: self.transaction_id, cash_change, event });
     }

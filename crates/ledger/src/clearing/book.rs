@@ -23,10 +23,12 @@ impl BookEntry {
             salt: Salt::ZERO,
             participant_index: participant_index as u32,
             participant,
+            is_house_account: false,
             collateral: Amount(0),
             short_exposure: Amount(0),
             unpaid_obligations: Vec::new(),
             paid_root: Hash::ZERO,
+            cancellations_head: Hash::ZERO,
         };
         Self { book, paid_obligations: Trie::EMPTY, short_positions: ShortPositions::default() }
     }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
-    Amount, Chain, ClearingResults, ClearingTerms, Cycle, Hash, Name, PositionChange, Price,
-    QuarterHour, Rules, Slot,
+    Amount, Chain, ClearingResults, ClearingTerms, Cycle, Hash, Height, Name, PositionChange,
+    Price, QuarterHour, Rules, Slot,
 };
 
-use super::{BookEntry, ClearingState, ShortPositions, index_risk_prices};
+use super::{BookEntry, CancellationEntry, ClearingState, ShortPositions, index_risk_prices};
 use crate::member_table::MemberTable;
 use crate::state::{AccountEntry, State, derive_salt};
 use crate::trie::Entry;
@@ -22,6 +22,8 @@ pub(crate) struct ClearingDraft<'a> {
     books: Vec<Option<Box<BookEntry>>>,
     pub cycles: TrieDraft<'a, Cycle>,
     pub cycle_count: u32,
+    pub cancellations: TrieDraft<'a, CancellationEntry>,
+    pub last_cancellation_height: Height,
     /// The quarter-hour of the block's timestamp.
     first_undelivered: QuarterHour,
     pub results: ClearingResults,
@@ -38,6 +40,8 @@ impl<'a> ClearingDraft<'a> {
             books: Vec::new(),
             cycles: TrieDraft::new(&clearing.cycles),
             cycle_count: clearing.cycles.entry_count() as u32,
+            cancellations: TrieDraft::new(&clearing.cancellations),
+            last_cancellation_height: clearing.last_cancellation_height,
             first_undelivered: get_quarter_hour(slot),
             results: ClearingResults::default(),
         };
@@ -185,6 +189,8 @@ impl<'a> ClearingDraft<'a> {
             terms: self.terms,
             books: parent.books.update(hasher, &changes, &|_, entry| Some(BookEntry::clone(entry))),
             cycles: self.cycles.commit(0),
+            cancellations: self.cancellations.commit(0),
+            last_cancellation_height: self.last_cancellation_height,
             risk_prices,
             headroom_offsets,
         }

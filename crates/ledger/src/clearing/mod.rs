@@ -1,6 +1,7 @@
 //! The clearing house's part of the state: its terms, a book per participant, and the cycles.
 
 mod book;
+mod cancellations;
 mod draft;
 mod short_positions;
 mod view;
@@ -9,10 +10,12 @@ use std::sync::Arc;
 
 use hinterland_types::merkle::{LeafHasher, TrieEntry};
 use hinterland_types::{
-    Amount, ClearingTerms, Cycle, Directory, Hash, Name, Price, QuarterHour, compute_clearing_root,
+    Amount, ClearingTerms, Cycle, Directory, Hash, Height, Name, Price, QuarterHour,
+    compute_clearing_root,
 };
 
 pub(crate) use self::book::BookEntry;
+pub(crate) use self::cancellations::{CancellationEntry, get_cancellation_key};
 pub(crate) use self::draft::ClearingDraft;
 use self::short_positions::ShortPositions;
 use crate::member_table::MemberTable;
@@ -25,6 +28,8 @@ pub(crate) struct ClearingState {
     pub terms: Arc<ClearingTerms>,
     pub books: Trie<BookEntry>,
     pub cycles: Trie<Cycle>,
+    pub cancellations: Trie<CancellationEntry>,
+    pub last_cancellation_height: Height,
     /// The risk prices of `terms` by zone index. It ends with the last one that is not zero.
     risk_prices: Arc<[Price]>,
     /// Each book's collateral less its base exposure, so that a credit check reads no book.
@@ -37,6 +42,8 @@ impl Default for ClearingState {
             terms: Arc::default(),
             books: Trie::EMPTY,
             cycles: Trie::EMPTY,
+            cancellations: Trie::EMPTY,
+            last_cancellation_height: Height(0),
             risk_prices: Arc::default(),
             headroom_offsets: Arc::default(),
         }
@@ -45,7 +52,8 @@ impl Default for ClearingState {
 
 impl ClearingState {
     pub fn compute_root(&self) -> Hash {
-        compute_clearing_root(&self.terms, self.books.root(), self.cycles.root())
+        let roots = [self.books.root(), self.cycles.root(), self.cancellations.root()];
+        compute_clearing_root(&self.terms, self.last_cancellation_height, roots)
     }
 
     /// Computes the values that a snapshot omits, because they follow from the rest of the state.

@@ -14,6 +14,8 @@ impl LedgerView {
             terms: (*state.clearing.terms).clone(),
             books_root: state.clearing.books.root(),
             cycles_root: state.clearing.cycles.root(),
+            cancellations_root: state.clearing.cancellations.root(),
+            last_cancellation_height: state.clearing.last_cancellation_height,
             core_digest: state.compute_core_digest(&state.get_roots()),
             settings_digest: state.directory.settings_digest(),
             directory_digest: state.directory.state_digest(),

@@ -24,6 +24,8 @@ const PAYMENTS_PER_CHUNK: usize = 10_000;
 /// An obligation is encoded in at most 70 bytes. A participant's stay in one chunk, which holds
 /// `MAX_CYCLE_COUNT`.
 const OBLIGATIONS_PER_CHUNK: usize = 15_000;
+/// A cancellation is encoded in at most 630 bytes.
+const CANCELLATIONS_PER_CHUNK: usize = 2_000;
 
 type ChunkWriter<'a, E> = dyn FnMut(Vec<u8>) -> Result<(), E> + 'a;
 
@@ -66,6 +68,12 @@ impl LedgerView {
             clearing_terms: (*self.state.clearing.terms).clone(),
             books: export_trie(&self.state.clearing.books, OBLIGATIONS_PER_CHUNK, write_chunk)?,
             cycles: export_trie(&self.state.clearing.cycles, PAYMENTS_PER_CHUNK, write_chunk)?,
+            cancellations: export_trie(
+                &self.state.clearing.cancellations,
+                CANCELLATIONS_PER_CHUNK,
+                write_chunk,
+            )?,
+            last_cancellation_height: self.state.clearing.last_cancellation_height,
         }))
     }
 

@@ -29,6 +29,7 @@ enum Destination {
     Payments,
     Books,
     Cycles,
+    Cancellations,
 }
 
 /// Imports the state, and then each hash chain from its head backwards, beginning with the chain
@@ -105,10 +106,15 @@ impl SnapshotImporter {
             payments: expect_chunks(Destination::Payments, &manifest.payments)?,
             clearing: compute_clearing_root(
                 &manifest.clearing_terms,
-                expect_chunks(Destination::Books, &manifest.books)?,
-                expect_chunks(Destination::Cycles, &manifest.cycles)?,
+                manifest.last_cancellation_height,
+                [
+                    expect_chunks(Destination::Books, &manifest.books)?,
+                    expect_chunks(Destination::Cycles, &manifest.cycles)?,
+                    expect_chunks(Destination::Cancellations, &manifest.cancellations)?,
+                ],
             ),
         };
+        state.clearing.last_cancellation_height = manifest.last_cancellation_height;
         state.clearing.terms = manifest.clearing_terms.into();
         let internal_digest = state.compute_internal_digest(&roots);
         let actual = compute_state_root(&MerkleTree::new(leaves).root(), &internal_digest);
@@ -193,6 +199,9 @@ impl SnapshotImporter {
             }
             Destination::Cycles => {
                 prepend_chunk(hasher, &mut self.state.clearing.cycles, root, bytes)
+            }
+            Destination::Cancellations => {
+                prepend_chunk(hasher, &mut self.state.clearing.cancellations, root, bytes)
             }
             Destination::MemberHeads => prepend_chunk(hasher, &mut self.member_heads, root, bytes),
         }?;

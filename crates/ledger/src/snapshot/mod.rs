@@ -8,7 +8,7 @@ mod import;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::hash_node;
 use hinterland_types::{
-    Amount, ClearingTerms, DirectoryState, Hash, HeadCoverage, LostBlocks, PositionChange,
+    Amount, ClearingTerms, DirectoryState, Hash, HeadCoverage, Height, LostBlocks, PositionChange,
     QuarterHour, ResultLocation, RulesVersion, Salt, Setting, encode,
 };
 
@@ -43,7 +43,7 @@ pub enum SnapshotError {
 }
 
 /// The chunks of the state are the positions of each account, `pending`, `batches`, `records`,
-/// `corrections`, `member_heads`, `payments`, `books` and `cycles`.
+/// `corrections`, `member_heads`, `payments`, `books`, `cycles` and `cancellations`.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Manifest {
     format_version: u32,
@@ -65,6 +65,8 @@ struct Manifest {
     clearing_terms: ClearingTerms,
     books: ChunkRoots,
     cycles: ChunkRoots,
+    cancellations: ChunkRoots,
+    last_cancellation_height: Height,
 }
 
 impl Manifest {
@@ -84,6 +86,8 @@ impl Manifest {
             ClearingTerms::default(),
             ChunkRoots::default(),
             ChunkRoots::default(),
+            ChunkRoots::default(),
+            Height(0),
         ));
         let format_version = u32::deserialize(&mut &*bytes).ok()?;
         let appended_fields = [format_4_fields, format_5_fields];
@@ -100,7 +104,9 @@ impl Manifest {
             || !self.corrections.0.is_empty();
         let has_clearing = self.clearing_terms != ClearingTerms::default()
             || !self.books.0.is_empty()
-            || !self.cycles.0.is_empty();
+            || !self.cycles.0.is_empty()
+            || !self.cancellations.0.is_empty()
+            || self.last_cancellation_height != Height(0);
         self.accounts.len() == self.directory.participants.len()
             && !self.accounts.is_empty()
             && (rules.has_settings || !has_settings)

@@ -1,6 +1,9 @@
 //! Applies the outcomes of confirmations, and their expiry.
 
-use hinterland_types::{Confirmation, HeadEvent, IdentityDigest, IndexEntry, Outcome, QuarterHour};
+use hinterland_types::{
+    Confirmation, HeadEvent, IdentityDigest, IndexEntry, Outcome, QuarterHour, TradeIndexes,
+    TradeRef,
+};
 
 use super::{CashAccount, Posting, Transition};
 use crate::markers::create_credit_limit_marker;
@@ -11,14 +14,19 @@ impl<'a> Transition<'a> {
     /// Precedes all confirmations.
     pub(super) fn expire_confirmations(&mut self, expired: Vec<(PendingRecord, Confirmation)>) {
         let identities: Vec<_> = expired.iter().map(|(record, _)| record.identity).collect();
-        self.pending.add_identities(&self.parent.pending.find_indexes(&identities));
-        self.entries.add_identities(identities.len());
+        self.add_identities(&identities);
         for (index, (record, confirmation)) in expired.into_iter().enumerate() {
             let PendingRecord { identity, trade_digest, delivery_start, .. } = record;
             self.record_final_result(index, identity, trade_digest.truncate(), delivery_start);
             self.results.next_location.leaf_index += 1;
             self.results.expired.push(confirmation);
         }
+    }
+
+    /// Makes room for `identities`, which are new to the block. It does not look up their earlier results.
+    pub fn add_identities(&mut self, identities: &[IdentityDigest]) {
+        self.pending.add_identities(&self.parent.pending.find_indexes(identities));
+        self.entries.add_identities(identities.len());
     }
 
     /// Precedes the confirmations of `batch`.
@@ -64,7 +72,11 @@ impl<'a> Transition<'a> {
             return self.pending.add_confirmation(request, self.results.outcomes.len() - 1);
         }
         if outcome == Outcome::Settled {
-            self.settle_trade(request);
+            self.transfer_cash_and_energy(
+                trade,
+                request.indexes,
+                Some(HeadEvent::Settlement(*trade_digest)),
+            );
         }
         if outcome.is_final() {
             self.record_replaced_terms(request);
@@ -83,9 +95,14 @@ impl<'a> Transition<'a> {
         self.results.next_location.leaf_index += 1;
     }
 
-    #[inline]
-    fn settle_trade(&mut self, request: &Request) {
-        let Request { trade, indexes, .. } = request;
+    /// A cancellation has a negative quantity, and no `event` for the day heads.
+    #[inline(always)]
+    pub fn transfer_cash_and_energy(
+        &mut self,
+        trade: &TradeRef,
+        indexes: TradeIndexes,
+        event: Option<HeadEvent>,
+    ) {
         self.accounts.post(Posting {
             debit: CashAccount::Participant(indexes.buyer),
             credit: CashAccount::Participant(indexes.seller),
@@ -96,7 +113,19 @@ impl<'a> Transition<'a> {
         for (party, change) in parties.into_iter().zip(&changes) {
             self.clearing.apply_position_change(party, change);
         }
-        self.settlements.push(parties, changes[0], HeadEvent::Settlement(*request.trade_digest));
+        self.settlements.push(parties, changes[0], event);
+    }
+
+    /// Gives the next leaf to a trade that a transaction has settled.
+    pub fn record_booked_result(
+        &mut self,
+        identity_index: usize,
+        identity: IdentityDigest,
+        terms_digest: u128,
+        delivery_start: QuarterHour,
+    ) {
+        self.record_final_result(identity_index, identity, terms_digest, delivery_start);
+        self.results.next_location.leaf_index += 1;
     }
 
     #[inline]

@@ -1,5 +1,7 @@
 //! The values of the clearing actions, and their checks.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +9,7 @@ use crate::genesis_validation::check_risk_price;
 use crate::payment::check_payment_amount;
 use crate::{
     AdminAction, Amount, CENT, DeliveryDay, MAX_BATCH_BYTES, MAX_CREDIT_LIMIT, Name,
-    PaymentDirection, PaymentReference, PaymentTerms, RiskPrice, TransactionError,
+    PaymentDirection, PaymentReference, PaymentTerms, RiskPrice, Trade, TransactionError,
     check_payment_reference, encode,
 };
 
@@ -38,10 +40,42 @@ impl PaymentRow {
 
     pub fn check_values(&self) -> Result<(), TransactionError> {
         check_payment_amount(self.amount).and(check_payment_reference(&self.reference))?;
-        if self.cycle.is_some() && self.amount.0 % CENT.0 != 0 {
-            return Err(TransactionError::FractionalCents { amount: self.amount });
-        }
-        Ok(())
+        check_cents(self.amount, self.cycle)
+    }
+}
+
+/// One row of `post_entries`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct TransferRow {
+    pub participant: Name,
+    /// What the participant receives. It is negative for a debit.
+    pub amount: Amount,
+    /// The cycle whose obligation the row pays: a debt if `amount` is positive, and otherwise a payout.
+    pub cycle: Option<Name>,
+}
+
+impl TransferRow {
+    pub fn check_values(&self) -> Result<(), TransactionError> {
+        check_payment_amount(Amount(self.amount.0.saturating_abs()))?;
+        check_cents(self.amount, self.cycle)
+    }
+}
+
+fn check_cents(amount: Amount, cycle: Option<Name>) -> Result<(), TransactionError> {
+    let is_valid = cycle.is_none() || amount.0 % CENT.0 == 0;
+    is_valid.then_some(()).ok_or(TransactionError::FractionalCents { amount })
+}
+
+fn check_transfer_totals(rows: &[TransferRow]) -> Result<(), TransactionError> {
+    let mut keys = BTreeSet::new();
+    if let Some(row) = rows.iter().find(|row| !keys.insert((row.participant, row.cycle))) {
+        return Err(TransactionError::RepeatedParticipant { participant: row.participant });
+    }
+    match rows.iter().map(|row| row.amount.0).sum() {
+        0 => Ok(()),
+        sum => Err(TransactionError::UnbalancedEntries { sum: Amount(sum) }),
     }
 }
 
@@ -57,10 +91,40 @@ impl AdminAction {
                 | Self::CloseCycle { .. }
                 | Self::RecordPayments { .. }
                 | Self::ReversePayment { .. }
+                | Self::CancelTrade { .. }
+                | Self::OpenHouseAccount { .. }
+                | Self::PostEntries { .. }
+                | Self::CloseOut { .. }
         )
     }
 
-    /// Returns the rows that have an outcome of their own.
+    /// Returns the number of rows that have an outcome of their own.
+    pub fn count_row_outcomes(&self) -> usize {
+        match self {
+            Self::CloseOut { trades, .. } => trades.len(),
+            _ => self.get_payment_rows().len(),
+        }
+    }
+
+    /// Returns the trades that the action books if it is applied.
+    pub fn get_booked_trades(&self) -> &[Trade] {
+        match self {
+            Self::CancelTrade { replacement, .. } => {
+                replacement.as_deref().map_or(&[], std::slice::from_ref)
+            }
+            Self::CloseOut { trades, .. } => trades,
+            _ => &[],
+        }
+    }
+
+    /// Returns the participant who must sign in addition to the operators.
+    pub fn get_cosigner(&self) -> Option<Name> {
+        match *self {
+            Self::CloseOut { confirmed_by, .. } => confirmed_by,
+            _ => None,
+        }
+    }
+
     pub fn get_payment_rows(&self) -> &[PaymentRow] {
         match self {
             Self::RecordPayments { payments } => payments,
@@ -83,6 +147,20 @@ impl AdminAction {
                 self.check_rows(payments, PaymentRow::check_values)
             }
             Self::ReversePayment { amount, .. } => check_payment_amount(amount),
+            Self::CancelTrade { ref trade, replacement: Some(ref replacement), .. }
+                if replacement.to_identity() == trade.to_identity() =>
+            {
+                Err(TransactionError::ReusedTradeId)
+            }
+            Self::PostEntries { ref reference, ref entries } => {
+                check_payment_reference(reference)?;
+                self.check_rows(entries, TransferRow::check_values)?;
+                check_transfer_totals(entries)
+            }
+            Self::CloseOut { participant, ref trades, .. } => self.check_rows(trades, |trade| {
+                let error = TransactionError::ForeignTrade { participant };
+                trade.has_party(participant).then_some(()).ok_or(error)
+            }),
             _ => Ok(()),
         }
     }

@@ -18,6 +18,8 @@ pub struct Book {
     pub salt: Salt,
     pub participant_index: u32,
     pub participant: Name,
+    /// The account belongs to the clearing house, so no cycle moves its balance.
+    pub is_house_account: bool,
     pub collateral: Amount,
     /// The risk price times the net short energy of each zone and undelivered quarter-hour.
     pub short_exposure: Amount,
@@ -25,6 +27,8 @@ pub struct Book {
     pub unpaid_obligations: Vec<Obligation>,
     /// The root of the trie of the paid obligations.
     pub paid_root: Hash,
+    /// The head of the hash chain of the participant's cancelled trades.
+    pub cancellations_head: Hash,
 }
 
 impl Book {
@@ -58,6 +62,7 @@ pub struct Headroom {
     pub short_exposure: Amount,
     pub unpaid_from_participant: Amount,
     pub unpaid_to_participant: Amount,
+    pub is_house_account: bool,
 }
 
 impl Headroom {
@@ -75,6 +80,7 @@ impl Headroom {
             short_exposure: book.short_exposure,
             unpaid_from_participant: book.sum_unpaid_amounts(PaymentDirection::FromParticipant),
             unpaid_to_participant: book.sum_unpaid_amounts(PaymentDirection::ToParticipant),
+            is_house_account: book.is_house_account,
         }
     }
 }

@@ -7,8 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Batch, DeliveryDay, Name, ObligationReference, PaymentDirection, PaymentReference,
-    ProofError, TransactionId, TransactionOutcome, iter_transactions,
+    Amount, Batch, Confirmation, DeliveryDay, Name, ObligationReference, PaymentDirection,
+    PaymentReference, ProofError, ResultLocation, Trade, TransactionId, TransactionOutcome,
+    iter_transactions,
 };
 
 /// The effect of a clearing action on one participant. It reveals nothing of the action's other rows.
@@ -51,6 +52,10 @@ pub enum ClearingEvent {
         reference: PaymentReference,
         cycle: Option<Name>,
     },
+    /// The trade that settled at `location` is reversed, with its positions.
+    Cancellation { trade: Trade, location: ResultLocation },
+    /// A row of `post_entries`. With `cycle`, the magnitude of `amount` has paid that obligation.
+    Transfer { amount: Amount, reference: PaymentReference, cycle: Option<Name> },
 }
 
 /// The part of a block's write set that only clearing actions fill.
@@ -60,6 +65,8 @@ pub struct ClearingResults {
     pub row_outcomes: Vec<TransactionOutcome>,
     /// By participant index. No list is empty.
     pub entries: BTreeMap<u32, Vec<ClearingEntry>>,
+    /// The replacements and close-outs that have settled. Their leaves follow those of the confirmations.
+    pub booked_trades: Vec<Confirmation>,
 }
 
 impl ClearingResults {
@@ -69,7 +76,7 @@ impl ClearingResults {
         batches: &[Arc<Batch>],
         participant_count: usize,
     ) -> Result<(), ProofError> {
-        let row_count = iter_transactions(batches).map(|t| t.action.get_payment_rows().len()).sum();
+        let row_count = iter_transactions(batches).map(|t| t.action.count_row_outcomes()).sum();
         ProofError::check_field("the number of row_outcomes", self.row_outcomes.len(), row_count)?;
         let lists = self.entries.range(..participant_count as u32);
         let list_count = lists.filter(|(_, entries)| !entries.is_empty()).count();
@@ -84,6 +91,6 @@ impl ClearingResults {
 pub struct TransactionDetails {
     /// The members whose signatures the block holds, in order of name.
     pub signers: Vec<Name>,
-    /// One per row of `record_payments`.
+    /// One per row of `record_payments` or `close_out`.
     pub row_outcomes: Vec<TransactionOutcome>,
 }

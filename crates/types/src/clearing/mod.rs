@@ -1,8 +1,9 @@
 //! The clearing house's part of the ledger, from rules version 4: collateral, exposure, settlement
-//! cycles and their obligations.
+//! cycles and their obligations, cancellations, and the house's own accounts.
 
 mod actions;
 mod book;
+mod cancellation;
 mod cycle;
 mod entry;
 mod obligation;
@@ -11,6 +12,7 @@ mod terms;
 
 pub use self::actions::*;
 pub use self::book::*;
+pub use self::cancellation::*;
 pub use self::cycle::*;
 pub use self::entry::*;
 pub use self::obligation::*;

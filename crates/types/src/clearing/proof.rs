@@ -6,10 +6,15 @@ use crate::merkle::{
     LeafHasher, LeafKind, TrieEntry, compute_internal_digest, compute_root, compute_root_from_path,
     compute_state_root, compute_trie_root, hash_leaf, hash_node,
 };
-use crate::{BlockHeader, Book, ClearingTerms, Cycle, Hash, Obligation, ProofError};
+use crate::{BlockHeader, Book, ClearingTerms, Cycle, Hash, Height, Obligation, ProofError};
 
-pub fn compute_clearing_root(terms: &ClearingTerms, books_root: Hash, cycles_root: Hash) -> Hash {
-    hash_leaf(LeafKind::Clearing, &(terms, books_root, cycles_root))
+pub fn compute_clearing_root(
+    terms: &ClearingTerms,
+    last_cancellation_height: Height,
+    [books_root, cycles_root, cancellations_root]: [Hash; 3],
+) -> Hash {
+    let content = (terms, last_cancellation_height, books_root, cycles_root, cancellations_root);
+    hash_leaf(LeafKind::Clearing, &content)
 }
 
 /// Ties the terms, the books and the cycles to a `state_root`.
@@ -18,8 +23,11 @@ pub fn compute_clearing_root(terms: &ClearingTerms, books_root: Hash, cycles_roo
 #[serde(deny_unknown_fields)]
 pub struct ClearingProof {
     pub terms: ClearingTerms,
+    /// The latest block that has cancelled any trade, or 0.
+    pub last_cancellation_height: Height,
     pub books_root: Hash,
     pub cycles_root: Hash,
+    pub cancellations_root: Hash,
     /// The salted digest of the state that no client reads.
     pub core_digest: Hash,
     pub heads_root: Hash,
@@ -32,7 +40,9 @@ impl ClearingProof {
     /// Checks every field against the `state_root` of `header`, which the caller has proven final.
     /// The other checks rely on it.
     pub fn verify(&self, header: &BlockHeader) -> Result<(), ProofError> {
-        let clearing_root = compute_clearing_root(&self.terms, self.books_root, self.cycles_root);
+        let roots = [self.books_root, self.cycles_root, self.cancellations_root];
+        let clearing_root =
+            compute_clearing_root(&self.terms, self.last_cancellation_height, roots);
         let hidden_digest = hash_node(&clearing_root, &self.core_digest);
         let secret_digest = hash_node(&self.heads_root, &hidden_digest);
         let private_digest = hash_node(&self.settings_digest, &secret_digest);

@@ -10,11 +10,13 @@ use super::layout::iter_batch_outcomes;
 use crate::results::flag_recipients;
 use crate::varint::{append_varint, decode_zigzag, encode_zigzag, read_varint};
 use crate::{
-    AdminAction, Confirmation, Directory, Name, Outcome, ParticipantSummary, Price, Quantity,
-    QuarterHour, ResultRef, Trade, TradeIndexes, TradeRef, append_encoding,
+    AdminAction, Confirmation, Directory, MAX_PARTICIPANT_COUNT, Name, Outcome, ParticipantSummary,
+    Price, Quantity, QuarterHour, ResultRef, Trade, TradeIndexes, TradeRef, append_encoding,
 };
 
 const TYPICAL_ENTRY_BYTES: usize = 72;
+/// The submitter of a booked trade, unless that is a participant. Its name follows the trade.
+const OPERATOR_INDEX: usize = MAX_PARTICIPANT_COUNT;
 
 /// What one block holds for one participant.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -63,7 +65,8 @@ const VALIDATED: &str = "the names of an executed trade are in the directory";
 
 /// Returns the indexes in `directory` of the submitter, the buyer, the seller and the zone.
 fn find_name_indexes(directory: &Directory, submitter: Name, trade: TradeRef) -> [usize; 4] {
-    let [submitter, buyer, seller] = [submitter, *trade.buyer, *trade.seller]
+    let submitter = directory.find_participant_index(submitter).unwrap_or(OPERATOR_INDEX);
+    let [buyer, seller] = [*trade.buyer, *trade.seller]
         .map(|name| directory.find_participant_index(name).expect(VALIDATED));
     [submitter, buyer, seller, directory.find_zone_index(*trade.zone).expect(VALIDATED)]
 }
@@ -77,11 +80,12 @@ fn append_confirmation(output: &mut Vec<u8>, name_indexes: [usize; 4], trade: Tr
 }
 
 fn read_confirmation(input: &mut &[u8], directory: &Directory) -> io::Result<Confirmation> {
-    let mut read_name = || {
-        let entry = directory.participants().get(read_varint(input)? as usize);
+    let get_name = |index| {
+        let entry = directory.participants().get(index as usize);
         entry.map(|entry| entry.name).ok_or(io::Error::from(io::ErrorKind::InvalidData))
     };
-    let [submitter, buyer, seller] = [read_name()?, read_name()?, read_name()?];
+    let submitter_index = read_varint(input)?;
+    let [buyer, seller] = [get_name(read_varint(input)?)?, get_name(read_varint(input)?)?];
     let zone =
         *directory.zones().get(read_varint(input)? as usize).ok_or(io::ErrorKind::InvalidData)?;
     let quantity_mwh = Quantity(decode_zigzag(read_varint(input)?));
@@ -97,6 +101,10 @@ fn read_confirmation(input: &mut &[u8], directory: &Directory) -> io::Result<Con
         duration_min,
         quantity_mwh,
         price_per_mwh,
+    };
+    let submitter = match submitter_index as usize {
+        OPERATOR_INDEX => Name::deserialize(input)?,
+        _ => get_name(submitter_index)?,
     };
     Ok(Confirmation { submitter, trade })
 }
@@ -124,9 +132,8 @@ impl ResultTree {
         let mut outputs: Vec<_> = self.summaries.iter().enumerate().map(start_output).collect();
         let leaves = self.results.map_result_leaves(
             &self.batches,
-            |_, Confirmation { submitter, trade }| {
-                let trade = trade.to_ref();
-                (Outcome::Expired, find_name_indexes(directory, *submitter, trade), trade)
+            |_, ResultRef { submitter, outcome, trade }| {
+                (outcome, find_name_indexes(directory, submitter, trade), trade)
             },
             |_, batch| {
                 let resolved = batch.look_up_names(
@@ -151,6 +158,11 @@ impl ResultTree {
             entry.clear();
             append_encoding(&mut entry, &outcome);
             append_confirmation(&mut entry, name_indexes, trade);
+            if submitter == OPERATOR_INDEX {
+                let booked = &self.results.clearing.booked_trades;
+                let index = booked.len() - (self.leaf_count - leaf_index) as usize;
+                append_encoding(&mut entry, &booked[index].submitter);
+            }
             for (index, is_recipient) in flag_recipients(submitter, outcome, [buyer, seller]) {
                 if let Some(output) = outputs.get_mut(index).filter(|_| is_recipient) {
                     append_varint(output, (leaf_index - previous_indexes[index]).into());

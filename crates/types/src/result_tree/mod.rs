@@ -20,9 +20,8 @@ use crate::merkle::{LeafHasher, compute_root};
 use crate::results::{flag_recipients, hash_result_leaves};
 use crate::transaction_receipt::hash_transaction_leaf;
 use crate::{
-    Batch, BlockResults, Confirmation, Directory, FinalizedBlock, Hash, Name, Outcome,
-    ParticipantSummary, ProofError, Salt, TradeDigests, TradeIndexes, TransactionOutcome,
-    iter_transactions,
+    Batch, BlockResults, Directory, FinalizedBlock, Hash, Name, ParticipantSummary, ProofError,
+    ResultRef, Salt, TradeDigests, TradeIndexes, TransactionOutcome, iter_transactions,
 };
 
 /// The number of salts that BLAKE3 derives at a time with SIMD.
@@ -158,11 +157,10 @@ fn consume_leaves<T>(
             details.as_ref(),
         ));
     }
-    let expired_digests =
-        TradeDigests::new(results.expired.iter().map(|c| c.trade.to_ref())).trades;
+    let stored_digests = TradeDigests::new(results.iter_stored_results().map(|r| r.trade)).trades;
     let contents = results.map_result_leaves(
         batches,
-        |index, expired| (&expired_digests[index], Outcome::Expired, expired.submitter),
+        |index, result| (&stored_digests[index], result.outcome, result.submitter),
         |_, batch| {
             let digests = batch.get_digests().trades.as_slice();
             move |index, outcome| (&digests[index], outcome, batch.signer())
@@ -185,8 +183,8 @@ fn visit_recipients<T>(
     let find_index = |&name: &Name| find_participant_index(name).unwrap_or(usize::MAX);
     let leaves = results.map_result_leaves(
         batches,
-        |_, Confirmation { submitter, trade }| {
-            (find_index(submitter), Outcome::Expired, [&trade.buyer, &trade.seller].map(find_index))
+        |_, ResultRef { submitter, outcome, trade }| {
+            (find_index(&submitter), outcome, [trade.buyer, trade.seller].map(find_index))
         },
         |_, batch| {
             let trades = batch.look_up_names(directory_digest, &find_participant_index, |_| None);

@@ -16,7 +16,7 @@ use crate::{
 /// Where the trade of a result leaf is in its block.
 #[derive(Debug, Clone, Copy)]
 enum ResultSource {
-    Expired { index: u32 },
+    Stored { index: u32 },
     Batch { batch_index: u32, trade_index: u32, outcome: Outcome },
 }
 
@@ -116,9 +116,7 @@ impl ResultTree {
 
     pub fn get_result(&self, leaf_index: u32) -> Option<ResultRef<'_>> {
         Some(match self.find_source(leaf_index)? {
-            ResultSource::Expired { index } => {
-                self.results.expired[index as usize].to_expired_result()
-            }
+            ResultSource::Stored { index } => self.results.get_stored_result(index as usize),
             ResultSource::Batch { batch_index, trade_index, outcome } => {
                 let batch = &self.batches[batch_index as usize];
                 let trade = batch.get_trade(trade_index as usize);
@@ -293,7 +291,7 @@ impl ResultTree {
 fn list_sources(batches: &[Arc<Batch>], results: &BlockResults) -> Vec<ResultSource> {
     let sources = results.map_result_leaves(
         batches,
-        |index, _| ResultSource::Expired { index: index as u32 },
+        |index, _| ResultSource::Stored { index: index as u32 },
         |batch_index, _| {
             move |trade_index, outcome| ResultSource::Batch {
                 batch_index: batch_index as u32,

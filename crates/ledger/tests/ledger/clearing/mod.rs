@@ -1,18 +1,25 @@
 //! Collateral, exposure, settlement cycles and the other clearing actions.
 
+mod cancellations;
 mod cycles;
+mod defaults;
 mod exposure;
+mod generator;
 mod model;
 mod payments;
+mod properties;
 
 use hinterland_ledger::Finalization;
 use hinterland_types::testing::{get_utility_name, parse_name};
 use hinterland_types::*;
 
+use crate::administration::create_key;
 use crate::harness::{AGENT, Harness};
 
 /// One unit of the currency.
 const UNIT: i128 = 100_000;
+/// The house account, which becomes the sixth participant.
+const FUND: u16 = 5;
 const VALUE_DATE: DeliveryDay = DeliveryDay(22_000);
 
 fn create_harness(credit_limit: i128) -> Harness {
@@ -51,6 +58,42 @@ fn create_row(
 fn reverse_payment(row: &PaymentRow) -> AdminAction {
     let PaymentRow { participant, direction, amount, reference, .. } = row.clone();
     AdminAction::ReversePayment { participant, direction, amount, reference }
+}
+
+fn cancel_trade(
+    trade: &Trade,
+    location: ResultLocation,
+    replacement: Option<&Trade>,
+) -> AdminAction {
+    let replacement = replacement.cloned().map(Box::new);
+    AdminAction::CancelTrade { trade: trade.clone().into(), location, replacement }
+}
+
+fn suspend_utility(utility: u16) -> AdminAction {
+    AdminAction::SuspendParticipant { participant: get_utility_name(utility) }
+}
+
+fn open_house_account(utility: u16, credit_limit: i128) -> AdminAction {
+    let (participant, public_key) = (get_utility_name(utility), create_key(7).public_key());
+    AdminAction::OpenHouseAccount { participant, public_key, credit_limit: Amount(credit_limit) }
+}
+
+fn post_entries(reference: &str, rows: &[(u16, i128, Option<&str>)]) -> AdminAction {
+    let create_row = |&(utility, amount, cycle): &(u16, i128, Option<&str>)| TransferRow {
+        participant: get_utility_name(utility),
+        amount: Amount(amount),
+        cycle: cycle.map(parse_name),
+    };
+    AdminAction::PostEntries {
+        reference: reference.parse().unwrap(),
+        entries: rows.iter().map(create_row).collect(),
+    }
+}
+
+fn close_out(utility: u16, confirmed_by: Option<u16>, trades: &[Trade]) -> AdminAction {
+    let (participant, confirmed_by) =
+        (get_utility_name(utility), confirmed_by.map(get_utility_name));
+    AdminAction::CloseOut { participant, confirmed_by, trades: trades.to_vec() }
 }
 
 impl Harness {
