@@ -17,7 +17,7 @@ pub const SEPARATORS: [u8; 4] = *b",;\t|";
 pub const MAX_TITLE_LINES: usize = 100;
 
 /// The trimmed cells of a row in the order of [`COLUMNS`].
-pub type Cells = [Box<str>; COLUMNS.len()];
+pub type Cells<'a> = [&'a str; COLUMNS.len()];
 
 pub struct Header {
     pub line_index: usize,
@@ -54,8 +54,8 @@ impl Header {
         Ok(Self { line_index, byte_offset, separator, record, names, column_indexes })
     }
 
-    pub fn select_cells(&self, record: &StringRecord) -> Cells {
-        self.column_indexes.map(|index| trim_cell(record.get(index).unwrap_or_default()).into())
+    pub fn select_cells<'a>(&self, record: &'a StringRecord) -> Cells<'a> {
+        self.column_indexes.map(|index| trim_cell(record.get(index).unwrap_or_default()))
     }
 
     /// Detects an unquoted separator, which shifts cells.

@@ -15,20 +15,20 @@ mod property_tests;
 mod quotes;
 mod row_kind;
 mod row_parser;
+mod samples;
 mod table;
 #[cfg(test)]
 mod tests;
+mod text;
 mod time;
 mod trade_id;
+mod trade_list;
 
-use std::fs::File;
-use std::io::Read;
 use std::ops::RangeInclusive;
-use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use hinterland_reports::parse_time_zone;
-use hinterland_types::{Directory, Name, QuarterHour, Trade};
+use hinterland_types::{Directory, Name, QuarterHour};
 use jiff::tz::TimeZone;
 
 pub use self::extra_columns::ExtraColumns;
@@ -40,9 +40,9 @@ pub use self::number::{DecimalMark, NumberFormat, is_scientific_notation};
 pub use self::row_kind::HashRows;
 use self::row_parser::RowParser;
 use self::table::Table;
+pub use self::text::TradeText;
 pub use self::time::DateOrder;
-
-const MAX_FILE_BYTES: u64 = 256 << 20;
+pub use self::trade_list::TradeList;
 
 #[derive(Default, clap::Args)]
 pub struct ReadOptions {
@@ -77,32 +77,25 @@ pub struct TableOptions {
 }
 
 pub struct TradeFile {
-    pub trades: Vec<Trade>,
+    pub trades: TradeList,
     /// For the file's author: the columns and the rows that were left out, and the currency.
     pub notices: Vec<String>,
     /// Whether a later directory, which has more names, could give the file another meaning.
     pub needs_current_directory: bool,
 }
 
-pub fn read_trade_bytes(path: &Path) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
-    Ok(bytes)
-}
-
 /// Returns the trade of every row, each of which `signer` may confirm, or lists the errors.
 /// With a `window`, a delivery outside it is an error.
 pub fn parse_trades(
-    bytes: &[u8],
+    text: &TradeText,
     options: &ReadOptions,
     directory: &Directory,
     signer: Name,
     window: Option<RangeInclusive<QuarterHour>>,
 ) -> Result<TradeFile> {
     let names = &Names::new(directory);
-    let table = Table::parse(bytes, names, options)?;
+    let table = Table::parse(text, names, options)?;
     let trades = RowParser::new(&table, options, names, signer, window).parse_rows(&table)?;
-    options.table.check_row_count(trades.len())?;
+    options.table.check_row_count(trades.row_count())?;
     Ok(TradeFile { trades, notices: table.notices, needs_current_directory: names.has_miss() })
 }

@@ -1,19 +1,22 @@
 //! The names of a chain's participants and zones, which a file may spell in any letter case.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use anyhow::{Result, bail};
+use foldhash::HashMap;
 use hinterland_types::{Directory, Name, ParseError};
 
 /// Looks names up, and records whether one that is added later could change an answer.
 pub struct Names<'a> {
     pub directory: &'a Directory,
     has_miss: Cell<bool>,
+    /// The participants that a file spells in another letter case, each of which takes a search.
+    respelled_participants: RefCell<HashMap<Box<str>, Name>>,
 }
 
 impl<'a> Names<'a> {
     pub fn new(directory: &'a Directory) -> Self {
-        Self { directory, has_miss: Cell::new(false) }
+        Self { directory, has_miss: Cell::new(false), respelled_participants: RefCell::default() }
     }
 
     /// Returns whether an answer relied on the absence of a name from `directory`.
@@ -22,22 +25,28 @@ impl<'a> Names<'a> {
     }
 
     pub fn find_participant(&self, text: &str) -> Result<Name> {
-        let names = self.directory.participants().iter().map(|participant| participant.name);
         let exact_match = text.parse().ok().and_then(|name| self.directory.find_participant(name));
-        exact_match.map_or_else(|| self.find_name(text, names, "participant"), |p| Ok(p.name))
+        let mut respelled = self.respelled_participants.borrow_mut();
+        if let Some(name) = exact_match.map(|p| p.name).or_else(|| respelled.get(text).copied()) {
+            return Ok(name);
+        }
+        let names = self.directory.participants().iter().map(|participant| participant.name);
+        let name = self.find_respelled_name(text, names, "participant")?;
+        respelled.insert(text.into(), name);
+        Ok(name)
     }
 
     pub fn find_zone(&self, text: &str) -> Result<Name> {
-        self.find_name(text, self.directory.zones().iter().copied(), "zone")
+        let exact_match = text.parse().ok().filter(|&z| self.directory.find_zone_index(z).is_some());
+        let zones = self.directory.zones().iter().copied();
+        exact_match.map_or_else(|| self.find_respelled_name(text, zones, "zone"), Ok)
     }
 
-    /// Returns the name that equals `text`, or else the only one that differs from it in letter case.
-    fn find_name(&self, text: &str, names: impl Iterator<Item = Name>, kind: &str) -> Result<Name> {
-        let matches = Vec::from_iter(names.filter(|name| name.as_str().eq_ignore_ascii_case(text)));
-        let exact_match = matches.iter().find(|name| name.as_str() == text);
-        self.has_miss.set(self.has_miss() || exact_match.is_none());
-        match (exact_match, &matches[..]) {
-            (Some(&name), _) | (None, &[name]) => Ok(name),
+    /// Returns the only one of `names` that differs from `text` in letter case alone.
+    fn find_respelled_name(&self, text: &str, names: impl Iterator<Item = Name>, kind: &str) -> Result<Name> {
+        self.has_miss.set(true);
+        match Vec::from_iter(names.filter(|name| name.as_str().eq_ignore_ascii_case(text)))[..] {
+            [name] => Ok(name),
             _ => bail!(ParseError::new(text, format!("a {kind} of this chain"))),
         }
     }

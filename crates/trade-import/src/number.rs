@@ -1,5 +1,6 @@
 //! Numbers with either decimal mark, digit grouping and the usual spellings of a minus sign.
 
+use std::borrow::Cow;
 use std::str::FromStr;
 
 use anyhow::{Result, bail};
@@ -31,15 +32,14 @@ pub struct NumberFormat {
 }
 
 impl NumberFormat {
-    /// `cells` are the row number and the text of every quantity and price.
+    /// `cells` are the row number and the text of quantities and prices.
     pub fn select<'a>(
         declared_mark: Option<DecimalMark>,
         separator: u8,
         cells: impl Iterator<Item = (u64, &'a str)> + Clone,
     ) -> Self {
-        let shows_grouping = |(_, text): (u64, &str)| text.matches(['.', ',']).count() > 1;
         Self {
-            has_grouping: declared_mark.is_some() || cells.clone().any(shows_grouping),
+            has_grouping: declared_mark.is_some() || cells.clone().any(|(_, text)| shows_grouping(text)),
             convention: Convention::select(declared_mark, cells, interpret_number),
             default_mark: (separator == b',').then_some(DecimalMark::Point),
         }
@@ -53,6 +53,15 @@ impl NumberFormat {
     }
 
     pub fn parse_number<T: FromStr<Err = ParseError>>(&self, text: &str) -> Result<T> {
+        let mark = self.get_mark();
+        let normalized = match mark.and_then(|mark| mark.normalize_plain(text)) {
+            Some(normalized) => normalized,
+            None => self.normalize_number(text, mark)?.into(),
+        };
+        Ok(normalized.parse().map_err(|error: ParseError| ParseError::new(text, error.expected))?)
+    }
+
+    fn normalize_number(&self, text: &str, mark: Option<DecimalMark>) -> Result<String> {
         if text.strip_prefix(DASHES).is_some_and(|rest| rest.starts_with(['.', ','])) {
             bail!("{text:?} is ambiguous: the dash is a minus sign or a zero; write the 0");
         }
@@ -61,7 +70,6 @@ impl NumberFormat {
                 "{text:?} is in scientific notation, so it may be rounded; export all its digits"
             );
         }
-        let mark = self.get_mark();
         // `1,250` beside `84.20` may be a decimal comma that was typed by mistake.
         let interpretations = interpret_number(text);
         let normalized = if interpretations.len() > 1
@@ -72,9 +80,17 @@ impl NumberFormat {
         } else {
             self.convention.resolve(text, interpretations, mark)
         };
-        let normalized = normalized?.ok_or_else(|| ParseError::new(text, "a number"))?;
-        Ok(normalized.parse().map_err(|error: ParseError| ParseError::new(text, error.expected))?)
+        Ok(normalized?.ok_or_else(|| ParseError::new(text, "a number"))?)
     }
+}
+
+pub fn shows_grouping(text: &str) -> bool {
+    text.bytes().filter(|byte| matches!(byte, b'.' | b',')).count() > 1
+}
+
+/// Returns whether `text` is a number with only one of the marks.
+pub fn shows_decimal_mark(text: &str) -> bool {
+    !is_digits(text) && interpret_number(text).len() == 1
 }
 
 fn interpret_number(text: &str) -> Interpretations<DecimalMark, String> {
@@ -94,6 +110,17 @@ impl DecimalMark {
             Self::Point => '.',
             Self::Comma => ',',
         }
+    }
+
+    /// Does what [`Self::normalize`] does for the usual form, such as `-1234.5`, which has one meaning
+    /// in a file with this mark.
+    fn normalize_plain(self, text: &str) -> Option<Cow<'_, str>> {
+        let magnitude = text.strip_prefix('-').unwrap_or(text);
+        let (whole, fraction) = magnitude.split_once(self.to_char()).unwrap_or((magnitude, "0"));
+        (is_digits(whole) && is_digits(fraction)).then(|| match self {
+            Self::Point => text.into(),
+            Self::Comma => text.replace(',', ".").into(),
+        })
     }
 
     /// Rewrites `text` as `-1234.5`, or returns `None` if it is not a number with this mark.

@@ -1,23 +1,20 @@
 //! Converts the cells of a table to trades.
 
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use anyhow::{Context, Result, ensure};
-use hinterland_types::{Name, QuarterHour, Trade, TradeError, TradeIdentity};
+use foldhash::HashMap;
+use hinterland_types::{Name, QuarterHour, Trade, TradeError};
 
 use crate::convention::Convention;
 use crate::header::COLUMNS;
 use crate::names::Names;
 use crate::number::{NumberFormat, parse_duration};
-use crate::table::{Row, Table};
+use crate::table::{Problem, Row, Table};
 use crate::time::{self, DateOrder};
-use crate::{ReadOptions, trade_id};
+use crate::{ReadOptions, TradeList, trade_id};
 
 const MAX_REPORTED_ERRORS: usize = 50;
-/// The date order is inferred from this many distinct times, which cover 100 days.
-const MAX_SAMPLED_TIMES: usize = 9_600;
 
 pub struct RowParser<'a> {
     options: &'a ReadOptions,
@@ -27,7 +24,7 @@ pub struct RowParser<'a> {
     date_order: Convention<DateOrder>,
     window: Option<RangeInclusive<QuarterHour>>,
     /// A file has few distinct times, and a time is tried against many formats.
-    quarter_hours: HashMap<&'a str, QuarterHour>,
+    quarter_hours: HashMap<Box<str>, QuarterHour>,
     errors: Vec<String>,
 }
 
@@ -40,55 +37,52 @@ impl<'a> RowParser<'a> {
         signer: Name,
         window: Option<RangeInclusive<QuarterHour>>,
     ) -> Self {
-        let intact_rows = table.rows.iter().filter(|row| row.defect.is_none());
-        let numbers = intact_rows.clone().flat_map(Row::list_numbers);
-        let mut distinct_times = HashSet::new();
-        let times = intact_rows.map(|row| (row.number, &*row.cells[4]));
-        let times = times.filter(|&(_, text)| distinct_times.insert(text)).take(MAX_SAMPLED_TIMES);
+        let (numbers, times) = (table.samples.iter_numbers(), table.samples.iter_times());
         Self {
             options,
             names,
             signer,
-            number_format: NumberFormat::select(options.decimal_mark, table.separator, numbers),
+            number_format: NumberFormat::select(options.decimal_mark, table.separator(), numbers),
             date_order: Convention::select(options.date_order, times, time::interpret_time),
             window,
-            quarter_hours: HashMap::new(),
+            quarter_hours: HashMap::default(),
             errors: Vec::new(),
         }
     }
 
     /// Returns the trade of each row of `table`, or lists the errors.
-    pub fn parse_rows(mut self, table: &'a Table) -> Result<Vec<Trade>> {
-        let mut trades: Vec<Trade> = Vec::with_capacity(table.rows.len());
-        let mut first_rows: HashMap<TradeIdentity, (u64, usize)> = HashMap::new();
-        for row in &table.rows {
+    pub fn parse_rows(mut self, table: &Table) -> Result<TradeList> {
+        let mut trades = TradeList::with_capacity(table.row_count());
+        let mut first_row_numbers = Vec::with_capacity(table.row_count());
+        table.visit_rows(|row| {
             if self.errors.len() >= MAX_REPORTED_ERRORS {
                 self.errors.push(format!("row {} and later rows were not checked", row.number));
-                break;
+                return ControlFlow::Break(());
             }
-            let Some(trade) = self.parse_row(row) else { continue };
-            match first_rows.entry(trade.to_identity()) {
-                Entry::Vacant(entry) => _ = entry.insert((row.number, trades.len())),
-                Entry::Occupied(entry) => {
-                    let &(first_row_number, index) = entry.get();
-                    let result = check_repetition(&trade, &trades[index], first_row_number);
-                    result.unwrap_or_else(|error| self.report_error(row, "trade_id", error));
+            if let Some(trade) = self.parse_row(row) {
+                match trades.push_row(&trade) {
+                    None => first_row_numbers.push(row.number),
+                    Some(index) => {
+                        check_repetition(&trade, &trades.get_trade(index), first_row_numbers[index])
+                            .unwrap_or_else(|error| self.report_error(row, "trade_id", error))
+                    }
                 }
             }
-            trades.push(trade);
-        }
+            ControlFlow::Continue(())
+        })?;
         self.errors.extend(table.truncation.clone());
         ensure!(self.errors.is_empty(), "the file has errors:\n  {}", self.errors.join("\n  "));
         Ok(trades)
     }
 
     /// Returns the trade of `row`, or records an error for each invalid cell.
-    fn parse_row(&mut self, row: &'a Row) -> Option<Trade> {
-        if let Some(defect) = &row.defect {
-            self.errors.push(format!("row {}: {defect}", row.number));
-            return None;
+    fn parse_row(&mut self, row: &Row) -> Option<Trade> {
+        if let Some(problem @ (Problem::Defect(text) | Problem::Ambiguity(text))) = row.problem {
+            self.errors.push(format!("row {}: {text}", row.number));
+            if matches!(problem, Problem::Defect(_)) {
+                return None;
+            }
         }
-        self.errors.extend(row.ambiguity.iter().map(|text| format!("row {}: {text}", row.number)));
         let names = self.names;
         let trade_id = self.parse_cell(row, 0, |_, text| trade_id::parse_trade_id(text));
         let buyer = self.parse_cell(row, 1, |_, text| names.find_participant(text));
@@ -117,16 +111,16 @@ impl<'a> RowParser<'a> {
 
     fn parse_cell<T>(
         &mut self,
-        row: &'a Row,
+        row: &Row,
         column_index: usize,
-        parse: impl FnOnce(&mut Self, &'a str) -> Result<T>,
+        parse: impl FnOnce(&mut Self, &str) -> Result<T>,
     ) -> Option<T> {
-        let text = Some(&*row.cells[column_index]).filter(|text| !text.is_empty());
+        let text = Some(row.cells[column_index]).filter(|text| !text.is_empty());
         let result = text.context("the cell is empty").and_then(|text| parse(self, text));
         result.map_err(|error| self.report_error(row, COLUMNS[column_index], error)).ok()
     }
 
-    fn parse_quarter_hour(&mut self, text: &'a str) -> Result<QuarterHour> {
+    fn parse_quarter_hour(&mut self, text: &str) -> Result<QuarterHour> {
         if let Some(&quarter_hour) = self.quarter_hours.get(text) {
             return Ok(quarter_hour);
         }
@@ -140,7 +134,7 @@ impl<'a> RowParser<'a> {
                 window.end()
             );
         }
-        self.quarter_hours.insert(text, quarter_hour);
+        self.quarter_hours.insert(text.into(), quarter_hour);
         Ok(quarter_hour)
     }
 

@@ -1,5 +1,7 @@
 //! Selects the rows of a CSV file that hold trades, or should.
 
+use std::ops::ControlFlow;
+
 use anyhow::{Result, bail, ensure};
 use csv::StringRecord;
 
@@ -11,43 +13,52 @@ use crate::row_kind::{
     has_comment_mark, has_terms, is_certain_comment, is_header, is_misplaced_trade,
     is_non_data_row, is_repeated_header, is_trailer,
 };
-use crate::{ExtraColumns, ReadOptions};
+use crate::samples::Samples;
+use crate::{ExtraColumns, ReadOptions, TradeText};
 
 const MAX_ROW_COUNT: usize = 1_000_000;
 const MAX_TRAILER_ROWS: usize = 100;
 const AMBIGUOUS_COMMENT: &str = "it starts with # and has the cells of a trade; delete it, or pass \
                                  --hash-rows comment or --hash-rows trade";
 
-pub struct Table {
-    pub separator: u8,
-    pub rows: Vec<Row>,
+/// It holds no cells, because reading them again from the text takes less memory.
+pub struct Table<'a> {
+    header: Header,
+    /// The text from the header on.
+    body: &'a str,
+    rows: Vec<RowEntry>,
+    pub samples: Samples,
     pub notices: Vec<String>,
     /// The error of a last row that may be truncated. That row is not in `rows`.
     pub truncation: Option<String>,
 }
 
-pub struct Row {
-    /// The line of the file on which the row starts, counted from 1.
-    pub number: u64,
-    pub cells: Cells,
-    /// Why the row's cells cannot be read.
-    pub defect: Option<String>,
-    /// Why the row may not be the trade that its cells describe.
-    pub ambiguity: Option<String>,
+struct RowEntry {
+    /// The index of its record in the body.
+    record_index: u32,
+    number: u32,
+    problem: Option<Box<Problem>>,
 }
 
-impl Row {
-    /// Returns the quantity and the price, each with the row number.
-    pub fn list_numbers(&self) -> [(u64, &str); 2] {
-        let [.., quantity, price] = &self.cells;
-        [(self.number, quantity), (self.number, price)]
-    }
+pub enum Problem {
+    /// Why the row's cells cannot be read.
+    Defect(String),
+    /// Why the row may not be the trade that its cells describe.
+    Ambiguity(String),
+}
+
+pub struct Row<'a> {
+    /// The line of the file on which the row starts, counted from 1.
+    pub number: u64,
+    pub cells: Cells<'a>,
+    pub problem: Option<&'a Problem>,
 }
 
 /// A record from the header on, with the part of the file that it was read from.
 #[derive(Clone, Copy)]
 struct SourceRow<'a> {
     number: u64,
+    record_index: u32,
     record: &'a StringRecord,
     text: &'a str,
     is_last: bool,
@@ -60,7 +71,8 @@ struct TableBuilder<'a> {
     /// The name of the encoding, if the file has bytes that are invalid in it.
     violated_encoding: Option<&'static str>,
     extra_columns: ExtraColumns,
-    rows: Vec<Row>,
+    rows: Vec<RowEntry>,
+    samples: Samples,
     skipped_row_numbers: Vec<u64>,
     first_commented_trade: Option<u64>,
     /// The number of the last `rows` that are control records or notes.
@@ -68,19 +80,17 @@ struct TableBuilder<'a> {
     truncation: Option<String>,
 }
 
-impl Table {
-    pub fn parse(bytes: &[u8], names: &Names, options: &ReadOptions) -> Result<Self> {
-        // Invalid bytes become U+FFFD, which matters only in a cell that is used.
-        let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(bytes);
-        let text = text.replace("\r\n", "\n").replace('\r', "\n");
-        let header = &Header::find(&text)?;
-        check_titles(&text, header, names)?;
+impl<'a> Table<'a> {
+    pub fn parse(source: &'a TradeText, names: &Names, options: &ReadOptions) -> Result<Self> {
+        let &TradeText { ref text, violated_encoding } = source;
+        let header = Header::find(text)?;
+        check_titles(text, &header, names)?;
         let header_number = header.line_index as u64 + 1;
         let mut builder = TableBuilder {
-            header,
+            header: &header,
             names,
             options,
-            violated_encoding: has_errors.then(|| encoding.name()),
+            violated_encoding,
             extra_columns: ExtraColumns::new(
                 &header.record,
                 header_number,
@@ -88,6 +98,7 @@ impl Table {
                 &options.table,
             )?,
             rows: Vec::new(),
+            samples: Samples::default(),
             skipped_row_numbers: Vec::new(),
             first_commented_trade: None,
             trailer_count: 0,
@@ -96,7 +107,10 @@ impl Table {
         let body = &text[header.byte_offset..];
         let mut reader = create_reader(body, header.separator);
         let mut record = StringRecord::new();
-        while reader.read_record(&mut record)? {
+        for record_index in 0.. {
+            if !reader.read_record(&mut record)? {
+ break;
+}
             // The position of a record precedes the empty lines that the reader skipped.
             let position = record.position().expect("the reader sets the position");
             let (start, end) = (position.byte() as usize, reader.position().byte() as usize);
@@ -104,12 +118,40 @@ impl Table {
             let number = position.line() + (header.line_index + end - start - text.len()) as u64;
             builder.add_row(SourceRow {
                 number,
+                record_index,
                 record: &record,
                 text,
                 is_last: end == body.len(),
             })?;
         }
-        builder.build_table()
+        let notices = builder.remove_trailers()?;
+        let TableBuilder { rows, samples, truncation, .. } = builder;
+        Ok(Self { header, body, rows, samples, notices, truncation })
+    }
+
+    pub fn separator(&self) -> u8 {
+        self.header.separator
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Passes each row to `visit`, until that breaks.
+    pub fn visit_rows(&self, mut visit: impl FnMut(&Row) -> ControlFlow<()>) -> Result<()> {
+        let mut reader = create_reader(self.body, self.header.separator);
+        let (mut record, mut record_count) = (StringRecord::new(), 0);
+        for RowEntry { record_index, number, problem } in &self.rows {
+            while record_count <= *record_index {
+                reader.read_record(&mut record)?;
+                record_count += 1;
+            }
+            let cells = self.header.select_cells(&record);
+            if visit(&Row { number: (*number).into(), cells, problem: problem.as_deref() }).is_break() {
+                break;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -137,7 +179,7 @@ fn check_note<'a>(mut cells: impl Iterator<Item = &'a str>, number: u64) -> Resu
 
 impl TableBuilder<'_> {
     fn add_row(&mut self, source: SourceRow) -> Result<()> {
-        let SourceRow { number, record, text, is_last } = source;
+        let SourceRow { number, record_index, record, text, is_last } = source;
         let Self { header, names, options, .. } = *self;
         let quote_defect = find_quote_defect(record, text, is_last, header, names);
         if is_last
@@ -166,15 +208,21 @@ impl TableBuilder<'_> {
             .or_else(|| header.find_defect(record))
             .or_else(|| self.find_encoding_defect(&cells))
             .or_else(|| find_stray_quote(&cells, text));
-        let ambiguity = if has_comment_mark(record, options.hash_rows) {
-            Some(AMBIGUOUS_COMMENT.into())
-        } else if self.trailer_count == 0 && defect.is_none() {
-            self.extra_columns.check_row(record, number).err().map(|error| error.to_string())
+        if defect.is_none() {
+            self.samples.add_row(number, &cells);
+        }
+        let problem = if let Some(defect) = defect {
+            Some(Problem::Defect(defect))
+        } else if has_comment_mark(record, options.hash_rows) {
+            Some(Problem::Ambiguity(AMBIGUOUS_COMMENT.into()))
+        } else if self.trailer_count == 0 {
+            let error = self.extra_columns.check_row(record, number).err();
+            error.map(|error| Problem::Ambiguity(error.to_string()))
         } else {
             None
         };
         ensure!(self.rows.len() < MAX_ROW_COUNT, "the file has more than {MAX_ROW_COUNT} rows");
-        self.rows.push(Row { number, cells, defect, ambiguity });
+        self.rows.push(RowEntry { record_index, number: number as u32, problem: problem.map(Box::new) });
         Ok(())
     }
 
@@ -208,10 +256,13 @@ impl TableBuilder<'_> {
         Some(format!("{column} is not valid {encoding}; save the file as CSV UTF-8"))
     }
 
-    fn build_table(self) -> Result<Table> {
-        let Self { mut rows, mut skipped_row_numbers, trailer_count, truncation, .. } = self;
-        if trailer_count <= MAX_TRAILER_ROWS {
-            skipped_row_numbers.extend(rows.drain(rows.len() - trailer_count..).map(|r| r.number));
+    /// Returns the notices.
+    fn remove_trailers(&mut self) -> Result<Vec<String>> {
+        let Self { rows, skipped_row_numbers, .. } = self;
+        if (1..=MAX_TRAILER_ROWS).contains(&self.trailer_count) {
+            let trailers = rows.split_off(rows.len() - self.trailer_count);
+            self.samples.truncate(trailers[0].number.into());
+            skipped_row_numbers.extend(trailers.iter().map(|row| u64::from(row.number)));
         }
         // If every trade starts with the mark, it may be part of the first cell.
         if let Some(number) = self.first_commented_trade.filter(|_| rows.is_empty()) {
@@ -221,6 +272,6 @@ impl TableBuilder<'_> {
         notices.extend(skipped_row_numbers.iter().map(|number| {
             format!("row {number} is skipped as a comment, a note or a control record")
         }));
-        Ok(Table { separator: self.header.separator, rows, notices, truncation })
+        Ok(notices)
     }
 }

@@ -3,6 +3,8 @@ use std::sync::{Arc, LazyLock};
 use hinterland_types::Quantity;
 use hinterland_types::testing::{Fixture, parse_name};
 
+use hinterland_types::Trade;
+
 use super::*;
 use crate::convention::Convention;
 use crate::number::NumberFormat;
@@ -18,8 +20,8 @@ static DIRECTORY: LazyLock<Arc<Directory>> =
     LazyLock::new(|| Fixture::default().chain.genesis_directory().clone());
 
 fn parse_file(bytes: impl AsRef<[u8]>, options: &ReadOptions) -> Result<Vec<Trade>, String> {
-    parse_trades(bytes.as_ref(), options, &DIRECTORY, parse_name("utility-000"), None)
-        .map(|file| file.trades)
+    parse_trades(&TradeText::decode(bytes.as_ref()), options, &DIRECTORY, parse_name("utility-000"), None)
+        .map(|file| file.trades.iter_rows().collect())
         .map_err(|error| format!("{error:#}"))
 }
 
