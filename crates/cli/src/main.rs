@@ -13,7 +13,6 @@ mod diagnosis;
 mod environment;
 mod identity;
 mod lost_blocks;
-mod mismatch_report;
 mod receipt_bundle;
 mod reused_ids;
 mod session;

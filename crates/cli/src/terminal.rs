@@ -54,10 +54,10 @@ pub fn print_line(line: impl Display) -> Result<()> {
 }
 
 /// Prints each of `values` as one line of JSON, and flushes once.
-pub fn print_json_lines(values: &[impl serde::Serialize]) -> Result<()> {
+pub fn print_json_lines(values: impl IntoIterator<Item: serde::Serialize>) -> Result<()> {
     let mut output = open_standard_output();
     for value in values {
-        writeln!(output, "{}", serde_json::to_string(value)?)?;
+        writeln!(output, "{}", serde_json::to_string(&value)?)?;
     }
     Ok(output.flush()?)
 }

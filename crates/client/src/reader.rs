@@ -31,6 +31,7 @@ use tokio::sync::OnceCell;
 pub use self::accounts::*;
 pub use self::books::*;
 pub use self::download::*;
+pub use self::earlier_results::ResultFinder;
 pub use self::history::*;
 pub(crate) use self::query::{check_min_height, convert_answer};
 pub use self::screening::Objection;

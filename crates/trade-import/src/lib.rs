@@ -40,7 +40,7 @@ pub use self::number::{DecimalMark, NumberFormat, is_scientific_notation};
 pub use self::row_kind::HashRows;
 use self::row_parser::RowParser;
 use self::table::Table;
-pub use self::text::TradeText;
+pub use self::text::{TradeText, read_trade_bytes};
 pub use self::time::DateOrder;
 pub use self::trade_list::TradeList;
 

@@ -37,13 +37,19 @@ impl<'a> Names<'a> {
     }
 
     pub fn find_zone(&self, text: &str) -> Result<Name> {
-        let exact_match = text.parse().ok().filter(|&z| self.directory.find_zone_index(z).is_some());
+        let exact_match =
+            text.parse().ok().filter(|&z| self.directory.find_zone_index(z).is_some());
         let zones = self.directory.zones().iter().copied();
         exact_match.map_or_else(|| self.find_respelled_name(text, zones, "zone"), Ok)
     }
 
     /// Returns the only one of `names` that differs from `text` in letter case alone.
-    fn find_respelled_name(&self, text: &str, names: impl Iterator<Item = Name>, kind: &str) -> Result<Name> {
+    fn find_respelled_name(
+        &self,
+        text: &str,
+        names: impl Iterator<Item = Name>,
+        kind: &str,
+    ) -> Result<Name> {
         self.has_miss.set(true);
         match Vec::from_iter(names.filter(|name| name.as_str().eq_ignore_ascii_case(text)))[..] {
             [name] => Ok(name),

@@ -39,7 +39,8 @@ impl NumberFormat {
         cells: impl Iterator<Item = (u64, &'a str)> + Clone,
     ) -> Self {
         Self {
-            has_grouping: declared_mark.is_some() || cells.clone().any(|(_, text)| shows_grouping(text)),
+            has_grouping: declared_mark.is_some()
+                || cells.clone().any(|(_, text)| shows_grouping(text)),
             convention: Convention::select(declared_mark, cells, interpret_number),
             default_mark: (separator == b',').then_some(DecimalMark::Point),
         }

@@ -156,9 +156,15 @@ fn reads_every_convention_exactly_or_refuses_it() {
                 decimal_mark: is_declared.then_some(style.decimal_mark),
                 ..ReadOptions::default()
             };
-            match parse_trades(&TradeText::decode(&bytes), &options, fixture.chain.genesis_directory(), signer, None) {
+            match parse_trades(
+                &TradeText::decode(&bytes),
+                &options,
+                fixture.chain.genesis_directory(),
+                signer,
+                None,
+            ) {
                 Ok(TradeFile { trades, .. }) => {
- let actual = Vec::from_iter(trades.iter_rows());
+                    let actual = Vec::from_iter(trades.iter_rows());
                     assert_eq!(actual, expected, "seed {seed}:\n{text}");
                     accepted_count += u64::from(!is_declared);
                 }
@@ -201,8 +207,13 @@ fn list_layouts() -> Vec<String> {
 /// Returns `None` for an error, which must name a row.
 fn parse_or_name_row(directory: &Directory, text: &str) -> Option<Vec<Trade>> {
     let options = ReadOptions { time_zone: Some(TimeZone::UTC), ..ReadOptions::default() };
-    let result =
-        parse_trades(&TradeText::decode(text.as_bytes()), &options, directory, parse_name("utility-000"), None);
+    let result = parse_trades(
+        &TradeText::decode(text.as_bytes()),
+        &options,
+        directory,
+        parse_name("utility-000"),
+        None,
+    );
     let result = result.inspect_err(|error| assert!(error.to_string().contains("row "), "{error}"));
     result.ok().map(|file| file.trades.iter_rows().collect())
 }

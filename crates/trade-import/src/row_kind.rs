@@ -46,7 +46,8 @@ pub fn is_non_data_row(record: &StringRecord, cells: &Cells, has_comment_mark: b
 }
 
 pub fn is_repeated_header(cells: &Cells) -> bool {
-    !has_terms(cells) && cells.iter().zip(COLUMNS).all(|(cell, column)| normalize_name(cell) == column)
+    !has_terms(cells)
+        && cells.iter().zip(COLUMNS).all(|(cell, column)| normalize_name(cell) == column)
 }
 
 /// Returns whether a row names at least three columns, in any order.
@@ -66,8 +67,8 @@ pub fn is_trailer(record: &StringRecord, cells: &Cells, names: &Names) -> bool {
     let [_, buyer, seller, _, delivery_start, duration, ..] = cells;
     let has_delivery = || is_duration(duration) && !interpret_time(delivery_start).is_empty();
     // UTF-16 that is read as UTF-8 has NUL characters, and the reverse has no ASCII character.
-    let is_text = ||
-        record.as_slice().contains(|c: char| c.is_ascii()) && !record.as_slice().contains('\0');
+    let is_text =
+        || record.as_slice().contains(|c: char| c.is_ascii()) && !record.as_slice().contains('\0');
     if has_terms(cells) || has_delivery() || !is_text() {
         return false;
     }

@@ -109,8 +109,8 @@ impl<'a> Table<'a> {
         let mut record = StringRecord::new();
         for record_index in 0.. {
             if !reader.read_record(&mut record)? {
- break;
-}
+                break;
+            }
             // The position of a record precedes the empty lines that the reader skipped.
             let position = record.position().expect("the reader sets the position");
             let (start, end) = (position.byte() as usize, reader.position().byte() as usize);
@@ -147,7 +147,9 @@ impl<'a> Table<'a> {
                 record_count += 1;
             }
             let cells = self.header.select_cells(&record);
-            if visit(&Row { number: (*number).into(), cells, problem: problem.as_deref() }).is_break() {
+            if visit(&Row { number: (*number).into(), cells, problem: problem.as_deref() })
+                .is_break()
+            {
                 break;
             }
         }
@@ -222,7 +224,11 @@ impl TableBuilder<'_> {
             None
         };
         ensure!(self.rows.len() < MAX_ROW_COUNT, "the file has more than {MAX_ROW_COUNT} rows");
-        self.rows.push(RowEntry { record_index, number: number as u32, problem: problem.map(Box::new) });
+        self.rows.push(RowEntry {
+            record_index,
+            number: number as u32,
+            problem: problem.map(Box::new),
+        });
         Ok(())
     }
 

@@ -20,9 +20,15 @@ static DIRECTORY: LazyLock<Arc<Directory>> =
     LazyLock::new(|| Fixture::default().chain.genesis_directory().clone());
 
 fn parse_file(bytes: impl AsRef<[u8]>, options: &ReadOptions) -> Result<Vec<Trade>, String> {
-    parse_trades(&TradeText::decode(bytes.as_ref()), options, &DIRECTORY, parse_name("utility-000"), None)
-        .map(|file| file.trades.iter_rows().collect())
-        .map_err(|error| format!("{error:#}"))
+    parse_trades(
+        &TradeText::decode(bytes.as_ref()),
+        options,
+        &DIRECTORY,
+        parse_name("utility-000"),
+        None,
+    )
+    .map(|file| file.trades.iter_rows().collect())
+    .map_err(|error| format!("{error:#}"))
 }
 
 fn assert_refused(text: &str, expected: &str) {

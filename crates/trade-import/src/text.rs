@@ -15,14 +15,15 @@ pub struct TradeText {
     pub(crate) violated_encoding: Option<&'static str>,
 }
 
-impl TradeText {
-    pub fn read(path: &Path) -> Result<Self> {
-        let mut bytes = Vec::new();
-        File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
-        ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
-        Ok(Self::decode(&bytes))
-    }
+pub fn read_trade_bytes(path: &Path) -> Result<Vec<u8>> {
+    let file = File::open(path)?;
+    let mut bytes = Vec::with_capacity(file.metadata()?.len().min(MAX_FILE_BYTES) as usize);
+    file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
+    Ok(bytes)
+}
 
+impl TradeText {
     /// Invalid bytes become U+FFFD, which matters only in a cell that is used.
     pub fn decode(bytes: &[u8]) -> Self {
         let (decoded, encoding, has_errors) = encoding_rs::UTF_8.decode(bytes);

@@ -24,7 +24,8 @@ pub fn parse_trade_id(text: &str) -> Result<TradeId> {
     );
     ensure!(!is_total_label(text), "{text:?} labels a sum, but its row has the terms of a trade");
     ensure!(
-        text.is_ascii() || !text.chars().any(|c| get_general_category(c) == GeneralCategory::Format),
+        text.is_ascii()
+            || !text.chars().any(|c| get_general_category(c) == GeneralCategory::Format),
         "{text:?} has an invisible character, such as the byte order mark of an appended file; \
          remove it"
     );

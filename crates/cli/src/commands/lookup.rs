@@ -88,7 +88,7 @@ fn print_account_lines(height: Height, accounts: &[Account], directory: &Directo
         line["agents"] = json!(entry.agents);
         line
     };
-    print_json_lines(&Vec::from_iter(accounts.iter().map(create_line)))
+    print_json_lines(accounts.iter().map(create_line))
 }
 
 pub fn print_positions(args: AccountArgs) -> Result<()> {

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use hinterland_api_types::{
     IdentityGroup, LookupRequest, LookupResponse, MAX_LEAF_INDEXES, MAX_LOOKUP_IDENTITIES,
     RecordedResult, ResultsRequest,
@@ -36,7 +37,50 @@ const PROOF_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The latest proven result of each trade of a request, by its index.
 type ProvenIndexes = BTreeMap<usize, ResultHandle>;
 
+/// Looks trades up in parts, and remembers between them which nodes fail and how fast the link is.
+pub struct ResultFinder<'a> {
+    pub(super) reader: &'a ChainReader,
+    nodes: RecordNodes<'a>,
+    max_count: usize,
+}
+
+impl ResultFinder<'_> {
+    /// See [`ChainReader::find_earlier_results`].
+    pub async fn find_earlier_results(
+        &mut self,
+        trades: &[&Trade],
+    ) -> Result<Vec<Option<ResultHandle>>, ReadError> {
+        let mut results = vec![None; trades.len()];
+        let mut groups = HashMap::<_, Vec<usize>>::default();
+        for (index, trade) in trades.iter().enumerate() {
+            groups.entry((&trade.buyer, &trade.seller)).or_default().push(index);
+        }
+        let indexes = Vec::from_iter(groups.into_values().flatten());
+        let grouped_trades = Vec::from_iter(indexes.iter().map(|&index| trades[index]));
+        let mut offset = 0;
+        while offset < trades.len() {
+            let started_at = Instant::now();
+            let (request, count) = create_request(&grouped_trades[offset..], self.max_count);
+            let part = &grouped_trades[offset..offset + count];
+            let answer = self.reader.look_up_part(&mut self.nodes, &request, part).await;
+            for (index, result) in convert_answer(PATH, answer)? {
+                let is_earlier = result.trade().delivery_start < part[index].delivery_start;
+                results[indexes[offset + index]] = is_earlier.then_some(result);
+            }
+            offset += count;
+            let is_fast = started_at.elapsed() < TARGET_DURATION;
+            let max_count = if is_fast { self.max_count.max(2 * count) } else { count / 2 };
+            self.max_count = max_count.clamp(MIN_REQUEST_TRADES, MAX_LOOKUP_IDENTITIES);
+        }
+        Ok(results)
+    }
+}
+
 impl ChainReader {
+    pub fn create_result_finder(&self) -> ResultFinder<'_> {
+        ResultFinder { reader: self, nodes: RecordNodes::new(self), max_count: MIN_REQUEST_TRADES }
+    }
+
     /// Returns, for each of `trades`, the latest final result of its identity if that has an earlier
     /// delivery. Submit such a trade only to reuse its `trade_id` on purpose. It is `None` too while
     /// this member's own confirmation of the identity is pending.
@@ -47,26 +91,7 @@ impl ChainReader {
         &self,
         trades: &[&Trade],
     ) -> Result<Vec<Option<ResultHandle>>, ReadError> {
-        let mut results = vec![None; trades.len()];
-        let mut indexes = Vec::from_iter(0..trades.len());
-        indexes.sort_by_key(|&index| (trades[index].buyer, trades[index].seller));
-        let sorted_trades = Vec::from_iter(indexes.iter().map(|&index| trades[index]));
-        let mut nodes = RecordNodes::new(self);
-        let (mut offset, mut max_count) = (0, MIN_REQUEST_TRADES);
-        while offset < trades.len() {
-            let started_at = Instant::now();
-            let (request, count) = create_request(&sorted_trades[offset..], max_count);
-            let part = &sorted_trades[offset..offset + count];
-            let answer = self.look_up_part(&mut nodes, &request, part).await;
-            for (index, result) in convert_answer(PATH, answer)? {
-                let is_earlier = result.trade().delivery_start < part[index].delivery_start;
-                results[indexes[offset + index]] = is_earlier.then_some(result);
-            }
-            offset += count;
-            max_count = if started_at.elapsed() < TARGET_DURATION { 2 * count } else { count / 2 };
-            max_count = max_count.clamp(MIN_REQUEST_TRADES, MAX_LOOKUP_IDENTITIES);
-        }
-        Ok(results)
+        self.create_result_finder().find_earlier_results(trades).await
     }
 
     /// Repeats `request` until the claims of at least one node are proven, and for a grace period while
@@ -179,7 +204,7 @@ impl ChainReader {
     }
 }
 
-/// Returns the request for the first of `trades`, which are ordered by their parties, and their number.
+/// Returns the request for the first of `trades`, which are grouped by their parties, and their number.
 fn create_request(trades: &[&Trade], max_count: usize) -> (LookupRequest, usize) {
     let mut groups: Vec<IdentityGroup> = Vec::new();
     let (mut count, mut byte_count) = (0, 0);

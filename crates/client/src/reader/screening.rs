@@ -2,7 +2,7 @@
 
 use hinterland_types::{Directory, Name, Outcome, Trade};
 
-use super::ChainReader;
+use super::{ChainReader, ResultFinder};
 use crate::{ReadError, ResultHandle};
 
 /// Why a trade must not be sent.
@@ -30,15 +30,28 @@ impl ChainReader {
         signer: Name,
         trades: &[&Trade],
     ) -> Result<Vec<Option<Objection>>, ReadError> {
+        self.create_result_finder().screen_trades(signer, trades).await
+    }
+}
+
+impl ResultFinder<'_> {
+    /// See [`ChainReader::screen_trades`].
+    pub async fn screen_trades(
+        &mut self,
+        signer: Name,
+        trades: &[&Trade],
+    ) -> Result<Vec<Option<Objection>>, ReadError> {
         let check_authority = |directory: &Directory| {
             let flags = trades.iter().map(|t| directory.may_confirm(signer, t.buyer, t.seller));
             let flags = Vec::from_iter(flags);
             if flags.contains(&false) { Err(flags) } else { Ok(flags) }
         };
         // A trade is unauthorised only if it is so after every change that is final now.
-        let is_authorised = match check_authority(&self.get_directory()) {
+        let is_authorised = match check_authority(&self.reader.get_directory()) {
             Ok(flags) => flags,
-            Err(_) => self.check_directory(check_authority).await?.unwrap_or_else(|flags| flags),
+            Err(_) => {
+                self.reader.check_directory(check_authority).await?.unwrap_or_else(|flags| flags)
+            }
         };
         let pairs = trades.iter().zip(&is_authorised);
         let authorised = Vec::from_iter(pairs.filter_map(|(&trade, flag)| flag.then_some(trade)));

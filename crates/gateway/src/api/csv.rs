@@ -2,7 +2,7 @@
 
 use clap::ValueEnum;
 use hinterland_reports::parse_time_zone;
-use hinterland_trade_import::{ReadOptions, TableOptions, TradeFile, parse_trades};
+use hinterland_trade_import::{ReadOptions, TableOptions, TradeFile, TradeText, parse_trades};
 use hinterland_types::Directory;
 
 use super::GatewayState;
@@ -36,7 +36,7 @@ impl CsvOptions {
         };
         let read_rows = |directory: &Directory| {
             tokio::task::block_in_place(|| {
-                parse_trades(bytes, &options, directory, state.name, None)
+                parse_trades(&TradeText::decode(bytes), &options, directory, state.name, None)
             })
         };
         let result = match read_rows(&state.reader.get_directory()) {

@@ -183,7 +183,7 @@ pub async fn submit_bulk(
             ignore_column: parameters.ignore_column,
         };
         let file = options.parse_file(&state, &body.bytes).await?;
-        (file.trades, file.notices)
+        (file.trades.iter_rows().collect(), file.notices)
     } else {
         (body.parse_json()?, Vec::new())
     };

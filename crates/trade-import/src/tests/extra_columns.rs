@@ -9,7 +9,13 @@ fn create_column(header: &str, values: &[&str]) -> String {
 
 fn list_notices(text: &str) -> Vec<String> {
     let (options, signer) = (ReadOptions::default(), parse_name("utility-000"));
-    let file = parse_trades(&crate::TradeText::decode(text.as_bytes()), &options, &DIRECTORY, signer, None);
+    let file = parse_trades(
+        &crate::TradeText::decode(text.as_bytes()),
+        &options,
+        &DIRECTORY,
+        signer,
+        None,
+    );
     file.unwrap().notices
 }
 

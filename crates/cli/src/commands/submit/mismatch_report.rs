@@ -1,11 +1,14 @@
 //! Tells the user of `submit` in which fields the parties disagree, and who has to act.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::time::Duration;
 
 use hinterland_client::Client;
-use hinterland_types::{Name, OpenItem, TermDifference, Trade};
+use hinterland_trade_import::TradeList;
+use hinterland_types::{Name, OpenItem, Outcome, TermDifference, Trade};
 use tokio::time::{Instant, sleep, timeout};
+
+use super::statuses::TradeStatus;
 
 /// Most files are resolved within this time, and then need no read of the open items.
 const MIN_POLL_PAUSE: Duration = Duration::from_secs(2);
@@ -19,20 +22,25 @@ const LAST_READ_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct MismatchReporter<'a> {
     client: &'a Client,
     name: Name,
+    trades: &'a TradeList,
     is_replacement: bool,
     printed: HashSet<String>,
 }
 
 impl<'a> MismatchReporter<'a> {
-    pub fn new(client: &'a Client, name: Name, is_replacement: bool) -> Self {
-        Self { client, name, is_replacement, printed: HashSet::new() }
+    pub fn new(
+        client: &'a Client,
+        name: Name,
+        trades: &'a TradeList,
+        is_replacement: bool,
+    ) -> Self {
+        Self { client, name, trades, is_replacement, printed: HashSet::new() }
     }
 
-    /// Reports the other parties' mismatches with those of `trades` that are pending, until dropped.
-    pub async fn watch_pending(&mut self, trades: &[&Trade]) {
-        let own_trades: HashSet<_> =
-            trades.iter().copied().filter(|trade| trade.has_party(self.name)).collect();
-        if own_trades.is_empty() {
+    /// Reports the other parties' mismatches with the trades that are pending, until dropped.
+    pub async fn watch_pending(&mut self) {
+        let is_party = |index| self.trades.get_names(index)[..2].contains(&&self.name);
+        if !(0..self.trades.trade_count()).any(is_party) {
             return std::future::pending().await;
         }
         sleep(MIN_POLL_PAUSE).await;
@@ -41,7 +49,9 @@ impl<'a> MismatchReporter<'a> {
             // `report_unsettled` reads again, and reports a failure.
             let items = timeout(POLL_TIMEOUT, self.client.list_open_items()).await;
             for item in items.ok().and_then(Result::ok).unwrap_or_default() {
-                if item.submitter == self.name && own_trades.contains(&item.trade) {
+                let submitted =
+                    self.trades.find_index(&item.trade).map(|i| self.trades.get_trade(i));
+                if item.submitter == self.name && submitted.as_ref() == Some(&item.trade) {
                     self.print_explanation(&item.trade, false, &item);
                 }
             }
@@ -49,33 +59,37 @@ impl<'a> MismatchReporter<'a> {
         }
     }
 
-    /// Explains `trades`, whose outcome is `pending` or `mismatch`, each with whether it may be
-    /// superseded. Returns those in whose place the member has other terms pending, since the feed does
-    /// not show a replacement by another process.
-    pub async fn report_unsettled<'t>(
-        &mut self,
-        trades: Vec<(&'t Trade, bool)>,
-    ) -> HashSet<&'t Trade> {
-        let mut replaced = HashSet::new();
-        if trades.is_empty() {
-            return replaced;
+    /// Explains the trades whose outcome is `pending` or `mismatch`. Corrects the status of those in
+    /// whose place the member has other terms pending, since the feed does not show a replacement by
+    /// another process.
+    pub async fn report_unsettled(&mut self, statuses: &mut [TradeStatus]) {
+        let is_open =
+            |s: &TradeStatus| matches!(s.outcome, Some(Outcome::Pending | Outcome::Mismatch));
+        if !statuses.iter().any(is_open) {
+            return;
         }
         let Ok(Ok(items)) =
             timeout(LAST_READ_TIMEOUT, self.client.reader().list_open_items(self.name)).await
         else {
-            eprintln!("warning: no node listed the open items; run `hinterland open-items`");
-            return replaced;
+            return eprintln!(
+                "warning: no node listed the open items; run `hinterland open-items`"
+            );
         };
-        let items: HashMap<_, _> =
-            items.iter().map(|item| (item.trade.to_identity(), item)).collect();
-        for (trade, may_be_superseded) in trades {
-            if let Some(item) = items.get(&trade.to_identity()) {
-                self.print_explanation(trade, may_be_superseded, item);
-                replaced
-                    .extend((item.submitter == self.name && item.trade != *trade).then_some(trade));
+        let items =
+            items.iter().filter_map(|item| Some((self.trades.find_index(&item.trade)?, item)));
+        let mut items = Vec::from_iter(items.filter(|&(index, _)| is_open(&statuses[index])));
+        items.sort_by_key(|&(index, _)| index);
+        for (index, item) in items {
+            let (trade, status) = (self.trades.get_trade(index), &mut statuses[index]);
+            // A `mismatch` that the client has checked has another cause, such as a closed gate.
+            let may_be_superseded =
+                status.is_superseded || status.outcome == Some(Outcome::Pending);
+            self.print_explanation(&trade, may_be_superseded, item);
+            if item.submitter == self.name && item.trade != trade {
+                status.is_superseded = self.is_replacement && may_be_superseded;
+                status.outcome = Some(Outcome::Mismatch);
             }
         }
-        replaced
     }
 
     fn print_explanation(&mut self, submitted: &Trade, may_be_superseded: bool, item: &OpenItem) {
