@@ -31,6 +31,7 @@ impl Report {
         self.settled_count += other.settled_count;
         self.measured_settled_count += other.measured_settled_count;
         self.missing_count += other.missing_count;
+        self.batch_count += other.batch_count;
         self.sampled_receipt_count += other.sampled_receipt_count;
         self.checked_account_count += other.checked_account_count;
         self.failures.extend(other.failures);

@@ -78,6 +78,9 @@ pub struct Report {
     /// The number of those that were scheduled after the warm-up.
     pub measured_settled_count: u64,
     pub missing_count: u64,
+    /// The number of the clients' batches that blocks have executed, each with one signature.
+    #[serde(default)]
+    pub batch_count: u64,
     pub result_counts: BTreeMap<String, u64>,
     /// Settled trades per second, from the end of the warm-up to the last receipt.
     pub trades_per_s: f64,

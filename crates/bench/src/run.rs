@@ -91,6 +91,7 @@ pub async fn run_bench(
         trade_count,
         tracker: Tracker::new(config, balances, history),
         sample: ReceiptSample::default(),
+        batch_count: 0,
     };
     // The monitor has its own task, so that a busy tracker does not lengthen the gaps it measures.
     let observation = tokio::spawn(monitor.clone().observe_chain(start + options.warm_up));
@@ -103,6 +104,7 @@ pub async fn run_bench(
     let mean_stage_ms = load.tracker.trade_times.attribute_latency(start, &timings, node_times);
     let (mut report, balances) = load.tracker.into_report(unsent);
     report.blocks = blocks;
+    report.batch_count = load.batch_count;
     report.seal_to_final_ms = summarize_seal_to_final(&timings);
     report.mean_stage_ms = mean_stage_ms;
     report.parties = parties;
@@ -122,6 +124,7 @@ struct Load {
     trade_count: u64,
     tracker: Tracker,
     sample: ReceiptSample,
+    batch_count: u64,
 }
 
 impl Load {
@@ -182,6 +185,7 @@ impl Load {
 
     fn add_updates(&mut self, updates: Updates) {
         self.sample.offer_receipt(&updates);
+        self.batch_count += updates.batches.len() as u64;
         let offset = updates.verified_at.duration_since(self.start);
         for &BatchTiming { height, confirmation_count, sent_at, accepted_at } in &updates.batches {
             let [sent, accepted] = [sent_at, accepted_at].map(|at| at.duration_since(self.start));
