@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng};
 use self::resends::INITIAL_RESEND_DELAY;
 use crate::clock::Now;
 use crate::resolution::BatchTiming;
-use crate::router::{OpenRequest, Reply, Router, SMALL_BATCH_CONFIRMATIONS, Target};
+use crate::router::{OpenRequest, Reply, Router, Target};
 use crate::schedule::Schedule;
 use crate::session::Session;
 use crate::submission::{EntryKey, QueuedTrade, UpdateSink};
@@ -142,11 +142,10 @@ impl<R> Dispatcher<R> {
     /// Returns the number of further trades after which [`Self::poll_requests`] must be called
     /// even before the deadline.
     pub fn get_wake_threshold(&self) -> usize {
+        let flush_size = self.schedule.get_flush_size(&self.router).min(self.max_batch_size);
         match self.tracker.count_unsigned() {
             0 => 1,
-            count if count < SMALL_BATCH_CONFIRMATIONS.min(self.max_batch_size) => {
-                SMALL_BATCH_CONFIRMATIONS.min(self.max_batch_size) - count
-            }
+            count if count < flush_size => flush_size - count,
             count => self.max_batch_size - count % self.max_batch_size,
         }
     }
@@ -225,6 +224,8 @@ impl<R> Dispatcher<R> {
         let header = block.header();
         self.awaited_slot = Some(header.slot.next());
         self.schedule.record_block_size(header.confirmation_count);
+        // A block has one leaf per member, and one per trade with a final result.
+        self.schedule.record_member_count(header.leaf_count.saturating_sub(header.trade_count));
         self.router.record_block();
         let primary = self.router.get_primary(header.slot);
         let summary = block.summary().expect("the feed checks the summary");

@@ -2,6 +2,8 @@
 //!
 //! Every node verifies every batch's signature, so a trade waits for others while it has time to
 //! spare. Flushes become more frequent towards the slot, which limits the cost of one that is late.
+//! In a *crowded* network, signatures are most of the nodes' work. Its members spread their flushes at
+//! random, and flush only once per block if it is also busy.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,6 +37,16 @@ const MIN_VALIDATOR_COUNT: usize = 100;
 /// The least time between flushes of a queue that holds a small batch. Faster traffic makes larger ones.
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 
+/// About the CPU time that a node spends on a small batch and its trades.
+const SPREAD_PER_SIGNER: Duration = Duration::from_micros(50);
+const MIN_CROWDED_SIGNER_COUNT: u32 = 500;
+/// With uneven traffic, a block has at least about this many confirmations per signer.
+const CONFIRMATIONS_PER_SIGNER: u32 = 3;
+/// An early flush delays no trade, so it is spread more widely than an only one.
+const EARLY_SPREAD_FACTOR: u32 = 6;
+/// From this size, a batch's signature costs a node less than its trades.
+const CROWDED_BATCH_CONFIRMATIONS: usize = 48;
+
 pub struct Schedule {
     chain: Arc<Chain>,
     slot: Slot,
@@ -43,6 +55,9 @@ pub struct Schedule {
     flushed_at: Option<Instant>,
     /// The confirmations that the next block is expected to hold.
     expected_block_size: u32,
+    member_count: u32,
+    /// The latest slot that has had its only flush.
+    closed_slot: Slot,
     random: StdRng,
 }
 
@@ -54,6 +69,8 @@ impl Schedule {
             slack: None,
             flushed_at: None,
             expected_block_size: 0,
+            member_count: 0,
+            closed_slot: Slot(0),
             random: StdRng::from_rng(random),
         }
     }
@@ -61,6 +78,32 @@ impl Schedule {
     /// Lowers the expectation by at most half, because a backlog follows the empty block of a stall.
     pub fn record_block_size(&mut self, confirmation_count: u32) {
         self.expected_block_size = confirmation_count.max(self.expected_block_size / 2);
+    }
+
+    pub fn record_member_count(&mut self, member_count: u32) {
+        self.member_count = member_count;
+    }
+
+    /// Returns the time over which the members spread their flushes, if the network is crowded.
+    fn find_spread(&self) -> Option<Duration> {
+        let signer_count =
+            self.member_count.min(self.expected_block_size / CONFIRMATIONS_PER_SIGNER);
+        let block_interval = self.chain.parameters().block_interval();
+        (signer_count >= MIN_CROWDED_SIGNER_COUNT && block_interval >= MIN_SPLIT_INTERVAL)
+            .then(|| (SPREAD_PER_SIGNER * signer_count).min(block_interval / 4))
+    }
+
+    fn flushes_once(&self, router: &Router) -> bool {
+        self.find_spread().is_some() && self.is_busy(router)
+    }
+
+    /// Returns the number of queued trades that are flushed ahead of the schedule.
+    pub fn get_flush_size(&self, router: &Router) -> usize {
+        if self.flushes_once(router) {
+            CROWDED_BATCH_CONFIRMATIONS
+        } else {
+            SMALL_BATCH_CONFIRMATIONS
+        }
     }
 
     /// Returns the block that a batch that leaves now should reach.
@@ -85,7 +128,7 @@ impl Schedule {
             return Some(Duration::ZERO);
         }
         let allowed_at = self.flushed_at.map_or(now.instant, |at| at + MIN_FLUSH_INTERVAL);
-        Some(match queued_count >= SMALL_BATCH_CONFIRMATIONS {
+        Some(match queued_count >= self.get_flush_size(router) {
             true => delay.min(allowed_at.saturating_duration_since(now.instant)),
             false => delay,
         })
@@ -98,6 +141,9 @@ impl Schedule {
         }
         let is_due = self.get_delay(now, router, queued_count) == Some(Duration::ZERO);
         if is_due {
+            if self.flushes_once(router) && Some(self.get_spare_time(now, router)) <= self.slack {
+                self.closed_slot = self.slot;
+            }
             self.slack = None;
             self.flushed_at = Some(now.instant);
         }
@@ -112,7 +158,7 @@ impl Schedule {
     /// Selects the first slot that a batch can still reach, and returns the slack of the next flush.
     fn select_slack(&mut self, now: Now, router: &Router) -> Duration {
         self.slot = now.get_next_slot(&self.chain);
-        while self.get_spare_time(now, router).is_zero() {
+        while self.get_spare_time(now, router).is_zero() || self.slot == self.closed_slot {
             self.slot = self.slot.next();
         }
         if self.chain.parameters().block_interval() < MIN_SPLIT_INTERVAL {
@@ -124,8 +170,17 @@ impl Schedule {
         // the more a late middle flush costs.
         let early = timeout + RESEND_MARGIN;
         let middle = MIDDLE_MARGIN.max(timeout / 4);
-        let fixed =
-            [early, middle].into_iter().find(|&slack| slack < spare_time).unwrap_or_default();
+        let spread = self.find_spread();
+        let draw_offset = |spread| self.random.random_range(Duration::ZERO..spread);
+        let offset = spread.map(draw_offset).unwrap_or_default();
+        if self.flushes_once(router) {
+            return MIDDLE_MARGIN + offset;
+        }
+        let spread_early = early + offset * EARLY_SPREAD_FACTOR;
+        let fixed = [spread_early, early, middle]
+            .into_iter()
+            .find(|&slack| slack < spare_time)
+            .unwrap_or_default();
         let busy_slack = spare_time.saturating_sub(self.random.random_range(BUSY_WAITS));
         let steady = match (self.is_busy(router), router.has_distant_producer()) {
             (true, true) => {

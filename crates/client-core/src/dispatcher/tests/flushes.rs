@@ -181,3 +181,41 @@ fn the_load_moves_to_distant_producers_when_the_near_ones_fail() {
     run_slot(&mut harness, 2, 0);
     assert_eq!(collect_producers(run_slot(&mut harness, 3, 0)), [3]);
 }
+
+/// Submits `trade_count` trades evenly before each of 40 slots of a network with 2,000 members.
+/// Returns the time before the slot and the size of each batch.
+fn run_crowded_slots(block_size: u32, trade_count: u64) -> Vec<(u64, usize)> {
+    let mut harness = Harness::new();
+    harness.dispatcher.schedule.record_block_size(block_size);
+    harness.dispatcher.schedule.record_member_count(2_000);
+    for index in 0..40 * trade_count {
+        harness.run_until(510 + index * 500 / trade_count);
+        harness.submit_trades(index..index + 1);
+    }
+    harness.run_until(21_500);
+    assert_eq!(harness.dispatcher.tracker.count_unsigned(), 0);
+    let mut ids = BTreeSet::new();
+    harness.sent.retain(|sent| ids.insert(sent.batch.id()));
+    harness.list_sent().into_iter().map(|(time_ms, _, size)| (500 - time_ms % 500, size)).collect()
+}
+
+#[test]
+fn quiet_member_of_a_busy_and_crowded_network_flushes_once_per_block_at_a_random_time() {
+    let sent = run_crowded_slots(40_000, 25);
+    let leads_ms = BTreeSet::from_iter(sent.iter().map(|batch| batch.0));
+    assert!((40..=41).contains(&sent.len()) && leads_ms.len() > 15, "batches {sent:?}");
+    assert!(leads_ms.iter().all(|lead_ms| (20..140).contains(lead_ms)), "batches {sent:?}");
+}
+
+#[test]
+fn active_member_of_a_busy_and_crowded_network_flushes_every_48_trades() {
+    let sent = run_crowded_slots(40_000, 250);
+    assert!(sent.iter().all(|batch| batch.1 <= 48) && sent.len() <= 40 * 6 + 1, "batches {sent:?}");
+}
+
+#[test]
+fn crowded_network_spreads_the_early_flush_and_keeps_the_last() {
+    let leads_ms = BTreeSet::from_iter(run_crowded_slots(3_000, 100).into_iter().map(|b| b.0));
+    assert!(leads_ms.range(100..400).count() > 15, "leads {leads_ms:?}");
+    assert!(leads_ms.first() < Some(&10), "leads {leads_ms:?}");
+}
