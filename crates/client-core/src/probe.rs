@@ -8,6 +8,8 @@ use crate::clock::Now;
 
 /// Round trips that differ by less than this count as equal, and a shorter one is within a site.
 pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// After a shorter round trip, no further sample would change a decision.
+pub const NEGLIGIBLE_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// Limits the delay that a producer with a wrong clock adds to the trades of its slots.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(250);
 

@@ -24,6 +24,8 @@ use crate::probe::{NEAR_ROUND_TRIP, Probe};
 pub const SMALL_BATCH_CONFIRMATIONS: usize = 200;
 /// Shorter than the idle timeout, so an active client keeps one connection to each producer.
 const PROBE_INTERVALS: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(16);
+/// A doubtful probe is repeated after 1 to 2 s, and then after 2 to 4 s.
+const DOUBTFUL_INTERVAL_DIVISOR: u32 = 8;
 const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// The time after which a request is abandoned. Its batch is resent much earlier.
@@ -301,18 +303,30 @@ impl Router {
         !refusing.is_empty() && others.into_iter().all(|p| self.get_state(p).is_avoided(now))
     }
 
-    /// Returns whether `producer` is to be probed now. An idle client lets its connections close, once
-    /// it has repeated a first probe that may have met a queue.
+    /// Returns whether `producer` is to be probed now. An idle client lets its connections close.
     pub fn take_due_probe(&mut self, producer: ProducerIndex, now: Instant) -> bool {
         let is_active = self.last_request_at.is_some_and(|at| now < at + MAX_IDLE_TIME);
         let state = self.producers.entry(producer).or_default();
-        let is_doubtful =
-            state.count_probes() == 1 && state.get_distance() >= Some(NEAR_ROUND_TRIP);
-        let is_due = state.next_probe_at.is_none_or(|at| (is_active || is_doubtful) && at <= now);
+        let is_due =
+            state.probe_timer.is_none_or(|(probed_at, interval)| match state.is_doubtful() {
+                true => {
+                    probed_at + interval * state.count_probes() as u32 / DOUBTFUL_INTERVAL_DIVISOR
+                        <= now
+                }
+                false => is_active && probed_at + interval <= now,
+            });
         if is_due {
-            state.next_probe_at = Some(now + self.random.random_range(PROBE_INTERVALS));
+            state.probe_timer = Some((now, self.random.random_range(PROBE_INTERVALS)));
         }
         is_due
+    }
+
+    /// Lists the producers whose probes may be due after a block of `builder`. Its next slot is the
+    /// furthest away, so its probe takes no flush's connection.
+    pub fn list_probe_candidates(&self, builder: ProducerIndex) -> Vec<ProducerIndex> {
+        let mut producers = self.list_producers();
+        producers.retain(|&producer| producer == builder || self.get_state(producer).is_doubtful());
+        producers
     }
 
     pub fn has_probe(&self, producer: ProducerIndex) -> bool {
@@ -458,11 +472,11 @@ mod tests {
     }
 
     #[test]
-    fn idle_client_repeats_only_a_first_probe_that_was_slow() {
+    fn idle_client_repeats_only_a_slow_first_probe_and_only_twice() {
         let mut router =
             Router::new(EpochRegistry::new(Fixture::default().chain), &mut rand::rng());
         let start = Instant::now();
-        for (producer, round_trip_ms, expected) in [(0, 1, 1), (1, 300, 2)] {
+        for (producer, round_trip_ms, expected) in [(0, 1, 1), (1, 300, 3)] {
             let probe =
                 Probe { round_trip: Duration::from_millis(round_trip_ms), ..Probe::default() };
             let is_probed = |&time_s: &u64| {

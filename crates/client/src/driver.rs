@@ -123,8 +123,7 @@ pub(crate) async fn run_driver(
                 let block_time = get_slot_time(&reader.chain(), block.results.header().slot);
                 reader.feed_progress().record_block(block_time);
                 has_block = true;
-                // Its next slot is the furthest away, so the probe takes no flush's connection.
-                probe_candidates.push(block.results.header().producer);
+                probe_candidates = dispatcher.router.list_probe_candidates(block.results.header().producer);
             }
             Some(Ok((node, probe))) = probes.join_next() => {
                 let (Some(producer), Some(probe)) = (node.as_producer(), probe) else {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use hinterland_api_types::StatusResponse;
-use hinterland_client_core::probe::Probe;
+use hinterland_client_core::probe::{NEGLIGIBLE_ROUND_TRIP, Probe};
 use hinterland_types::NodeId;
 use tokio::time::timeout;
 
@@ -12,8 +12,6 @@ use crate::transport::NodeError;
 
 /// The first sample may include the handshakes.
 const SAMPLE_COUNT: usize = 3;
-/// No further sample would change a decision.
-const SUFFICIENT_ROUND_TRIP: Duration = Duration::from_millis(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the sample with the shortest round trip, or `None` if `node` does not answer. Only
@@ -26,7 +24,7 @@ pub(crate) async fn probe_node(
     let probing = async {
         let mut probe = take_sample(&reader, node).await.ok()?;
         for _ in 1..SAMPLE_COUNT {
-            if !is_first || probe.round_trip < SUFFICIENT_ROUND_TRIP {
+            if !is_first || probe.round_trip < NEGLIGIBLE_ROUND_TRIP {
                 break;
             }
             probe = probe.min(take_sample(&reader, node).await.ok()?);

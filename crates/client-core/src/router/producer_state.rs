@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rand::{Rng, RngExt};
 
-use crate::probe::Probe;
+use crate::probe::{NEGLIGIBLE_ROUND_TRIP, Probe};
 
 /// The limits on unanswered requests. Each occupies a connection.
 const INITIAL_WINDOW: usize = 4;
@@ -36,7 +36,8 @@ pub(super) struct ProducerState {
     probes: [Option<Probe>; 2],
     /// The shortest round trip from each of the latest probes until the next, newest first.
     distances: VecDeque<Duration>,
-    pub next_probe_at: Option<Instant>,
+    /// When the latest probe started, and the interval until the next.
+    pub probe_timer: Option<(Instant, Duration)>,
     pub request_count: usize,
     /// The unanswered requests that have timed out. The producer gets no other meanwhile.
     pub overdue_count: usize,
@@ -75,6 +76,11 @@ impl ProducerState {
 
     pub fn count_probes(&self) -> usize {
         self.distances.len()
+    }
+
+    /// Clients that start together delay each other's first probes, which makes their flushes early.
+    pub fn is_doubtful(&self) -> bool {
+        self.count_probes() <= 2 && self.get_distance() >= Some(NEGLIGIBLE_ROUND_TRIP)
     }
 
     /// Returns the round trip without queues, once the producer has answered a probe.

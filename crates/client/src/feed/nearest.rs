@@ -22,7 +22,7 @@ const MOVE_ROUND_TRIP_COUNT: u32 = 3;
 const CONCURRENT_PROBE_COUNT: usize = 2;
 /// Clients that start together delay each other's first probes, so the producers count as distant
 /// only after this time, by which each has been probed again.
-const DISTANCE_DELAYS: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(30);
+const DISTANCE_DELAYS: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
 /// A search misses a region with a tenth of the nodes with a probability of 3%.
 const MAX_SEARCH_LENGTH: usize = 32;
 const SEARCH_INTERVAL: Duration = Duration::from_secs(300);
