@@ -37,12 +37,19 @@ pub struct VerificationReport {
 }
 
 impl VerificationTask {
-    pub fn run(self) -> VerificationReport {
+    /// Returns the batches that `report`, which is this task's, has found valid.
+    pub fn list_valid_batches(&self, report: &VerificationReport) -> Vec<&Batch> {
+        let batches = self.runs.iter().flat_map(|(_, batches)| batches);
+        let verdicts = report.runs.iter().flat_map(|(_, verdicts)| verdicts);
+        let valid = batches.zip(verdicts).filter(|&(_, &is_valid)| is_valid);
+        valid.map(|(batch, _)| &**batch).collect()
+    }
+
+    pub fn run(&self) -> VerificationReport {
         let Self { chain, directory, runs } = self;
         let batches = runs.iter().flat_map(|(_, batches)| batches).map(Arc::as_ref);
-        let are_all_valid = Batch::verify_all(&chain, &directory, batches).is_ok();
-        let is_valid =
-            |batch: &Arc<Batch>| are_all_valid || batch.verify(&chain, &directory).is_ok();
+        let are_all_valid = Batch::verify_all(chain, directory, batches).is_ok();
+        let is_valid = |batch: &Arc<Batch>| are_all_valid || batch.verify(chain, directory).is_ok();
         let verdicts =
             runs.iter().map(|(id, batches)| (*id, batches.iter().map(is_valid).collect()));
         VerificationReport { runs: verdicts.collect() }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hinterland_types::{
-    Account, AccountLeaf, AccountProof, Amount, BlockRef, Chain, Confirmation, Directory,
+    Account, AccountLeaf, AccountProof, Amount, Batch, BlockRef, Chain, Confirmation, Directory,
     DirectoryProof, Height, IdentityDigest, IndexEntry, Name, Position, ResultLocation,
     RulesVersion, SettingsProof, Slot, TradeIdentity, TradeIndex, TransactionId,
 };
@@ -134,6 +134,11 @@ impl LedgerView {
         let mut entries = self.index.find_entries(identities);
         entries.retain(|(_, entry)| entry.location.height() <= self.block.height);
         entries
+    }
+
+    /// Prepares the lookups that the execution of `batch` makes, in whatever block and on whatever fork.
+    pub fn prefetch_entries(&self, batch: &Batch) {
+        self.index.prefetch_entries(&batch.get_digests().identities);
     }
 
     fn find_account(&self, participant: Name) -> Option<&AccountEntry> {

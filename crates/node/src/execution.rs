@@ -87,6 +87,19 @@ impl Execution {
         });
     }
 
+    /// Verifies batches and prefetches their index entries, with the processor time that the other
+    /// threads leave.
+    pub fn run_verifications(&self, tasks: Receiver<VerificationTask>) {
+        lower_thread_priority();
+        for task in tasks {
+            let report = task.run();
+            let batches = task.list_valid_batches(&report);
+            self.inbox.push_event(Event::BatchesVerified(report));
+            let view = self.lock_executor().get_view();
+            batches.into_iter().for_each(|batch| view.prefetch_entries(batch));
+        }
+    }
+
     fn lock_executor(&self) -> MutexGuard<'_, Executor> {
         self.executor.lock().expect("a panic aborts the process")
     }
@@ -178,13 +191,5 @@ impl Execution {
             None => {}
         }
         Ok(())
-    }
-}
-
-/// Verifies batches with the processor time that the other threads leave.
-pub(crate) fn run_verifications(tasks: Receiver<VerificationTask>, inbox: &Inbox) {
-    lower_thread_priority();
-    for task in tasks {
-        inbox.push_event(Event::BatchesVerified(task.run()));
     }
 }

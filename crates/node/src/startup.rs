@@ -82,11 +82,10 @@ impl<'a> Startup<'a> {
         restore_pruned_height(&mut store, &config.history.get_retention(), chain)?;
         subsystems.start_log_readers(&store)?;
         let history = subsystems.start_storage(store, checkpoints, &view, write_receiver)?;
-        let verifications = subsystems.start_verifier()?;
         let directory = view.directory().clone();
         // A view keeps the state of its block in memory.
         drop(view);
-        let jobs = subsystems.start_executor(executor)?;
+        let (jobs, verifications) = subsystems.start_executor(executor)?;
 
         // A validator that has an outdated watermark too learns of its epoch before it has any peer.
         if config.node.role == Role::Validator {

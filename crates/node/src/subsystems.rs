@@ -21,7 +21,7 @@ use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshot
 use crate::disk_meter::DiskMeter;
 use crate::epoch_files::EpochWrite;
 use crate::epochs::{EpochFollower, KeyLookup, poll_epoch_proofs};
-use crate::execution::{Execution, Job, StopSignal, run_verifications};
+use crate::execution::{Execution, Job, StopSignal};
 use crate::history_thread::{FinalState, HistoryGuard, HistoryQueue, HistoryThread};
 use crate::inbox::Inbox;
 use crate::indexing::IndexThread;
@@ -203,28 +203,28 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         Ok(history)
     }
 
-    pub fn start_verifier(&self) -> Result<Sender<VerificationTask>, NodeError> {
-        let ((verifications, receiver), inbox) = (mpsc::channel(), self.inbox.clone());
-        spawn_thread(self.scope, "verifier", move || run_verifications(receiver, &inbox))?;
-        Ok(verifications)
-    }
-
-    pub fn start_executor(&mut self, executor: Executor) -> Result<Sender<Job>, NodeError> {
+    /// Starts the executor thread and the verifier thread.
+    pub fn start_executor(
+        &mut self,
+        executor: Executor,
+    ) -> Result<(Sender<Job>, Sender<VerificationTask>), NodeError> {
         let Startup { config, metrics, api, .. } = self.node;
         let ((jobs, receiver), stop) = (mpsc::channel(), self.create_stop_signal());
-        let execution = Execution {
+        let execution = Arc::new(Execution {
             executor: executor.into(),
             api: api.clone(),
             fault: config.fault,
             inbox: self.inbox.clone(),
             writes: self.writes.clone(),
             metrics: metrics.clone(),
-        };
+        });
+        let ((verifications, tasks), verifier) = (mpsc::channel(), execution.clone());
+        spawn_thread(self.scope, "verifier", move || verifier.run_verifications(tasks))?;
         let snapshots = DiskSnapshotStore { state: config.get_state_directory(), writer: None };
         spawn_thread(self.scope, "executor", move || {
             execution.run_jobs(receiver, snapshots, stop)
         })?;
-        Ok(jobs)
+        Ok((jobs, verifications))
     }
 }
 

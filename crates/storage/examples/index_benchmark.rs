@@ -2,13 +2,14 @@
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
-use std::{env, fs};
+use std::{env, fs, thread};
 
 use hinterland_storage::open_trade_index;
 use hinterland_types::*;
 use xxhash_rust::xxh3::xxh3_128;
 
 const BLOCK_ENTRY_COUNT: u64 = 25_000;
+const PACED_BLOCK_COUNT: u64 = 400;
 
 fn create_entry(number: u64) -> IndexEntry {
     IndexEntry {
@@ -62,6 +63,30 @@ fn main() {
             assert!(index.find_entries(&identities).is_empty());
         }
     });
+    // The blocks arrive at ten times their usual rate, so that the merges keep up as in a node.
+    let mut times = [Duration::ZERO; 3];
+    for block in block_count..block_count + PACED_BLOCK_COUNT {
+        let numbers = block * BLOCK_ENTRY_COUNT..(block + 1) * BLOCK_ENTRY_COUNT;
+        let entries: Vec<_> = numbers.map(create_entry).collect();
+        let identities: Vec<_> = entries.iter().map(|entry| entry.identity).collect();
+        let is_prefetched = block % 2 == 1;
+        let start = Instant::now();
+        // Both parties confirm each trade.
+        for batch in identities.chunks(20).filter(|_| is_prefetched).flat_map(|batch| [batch; 2]) {
+            index.prefetch_entries(batch);
+        }
+        times[2] += start.elapsed();
+        let start = Instant::now();
+        assert!(identities.chunks(250).all(|group| index.find_entries(group).is_empty()));
+        times[usize::from(is_prefetched)] += start.elapsed();
+        index.insert_entries(Height(block + 1), &entries, QuarterHour(0));
+        thread::sleep(Duration::from_millis(50));
+    }
+    let [plain_ns, prefetched_ns, prefetch_ns] =
+        times.map(|time| time.as_nanos() as u64 / (PACED_BLOCK_COUNT / 2 * BLOCK_ENTRY_COUNT));
+    println!(
+        "miss in a block: {plain_ns} ns, or {prefetched_ns} ns after {prefetch_ns} ns of prefetch"
+    );
     measure("hit", 100_000, || {
         for entry in (0..100_000).map(|number| create_entry(number * 104_729 % entry_count)) {
             assert_eq!(index.find_entry(entry.identity), Some(entry));
@@ -71,7 +96,7 @@ fn main() {
     println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap());
     drop(index);
     let start = Instant::now();
-    drop(open_trade_index(&directory, Height(block_count)).unwrap());
+    drop(open_trade_index(&directory, Height(block_count + PACED_BLOCK_COUNT)).unwrap());
     println!("reopen: {:.2?}", start.elapsed());
     fs::remove_dir_all(directory).unwrap();
 }

@@ -21,6 +21,7 @@ fn open_index(directory: &TempDir, finalized_height: u64) -> DiskTradeIndex {
     let mut index = DiskTradeIndex::open(directory.path(), Height(finalized_height)).unwrap();
     index.set_memtable_capacity(100);
     index.set_small_merge_ratio(3);
+    index.set_min_prefetched_entry_count(0);
     index
 }
 
@@ -93,6 +94,12 @@ fn index_matches_a_model_across_expiry_reopen_and_rollback() {
                     block.retain(|identity, _| !model.contains_key(identity));
                     blocks.push(block.into_values().collect());
                 }
+                if seed % 2 == 1 {
+                    let first = rng.random_range(..IDENTITY_COUNT).into();
+                    index.prefetch_entries(&Vec::from_iter(
+                        (first..first + 200).map(IdentityDigest),
+                    ));
+                }
                 index.insert_entries(Height(height as u64), &blocks[height - 1], oldest);
                 model.extend(blocks[height - 1].iter().map(|&entry| (entry.identity, entry)));
             }
@@ -133,6 +140,26 @@ fn lookups_find_every_entry_during_flushes_and_merges() {
         });
     });
     assert_holds_blocks(&index, LAST_HEIGHT);
+}
+
+#[test]
+fn prefetched_lookup_reads_only_the_runs_of_later_heights() {
+    let directory = create_directory();
+    let mut index = open_index(&directory, 0);
+    index.set_small_merge_ratio(100);
+    insert_blocks(&index, 1);
+    drop(index);
+    let mut index = open_index(&directory, 1);
+    index.set_small_merge_ratio(100);
+    let entries = create_block(1);
+    index.prefetch_entries(&Vec::from_iter(entries.iter().map(|entry| entry.identity)));
+    // A read of this run would now panic.
+    fs::write(directory.path().join("000000000001-000000000001.run"), []).unwrap();
+    let successor = create_entry(1_000, 2, 2);
+    index.insert_entries(Height(2), &[create_block(2), vec![successor]].concat(), NO_EXPIRY);
+    wait_until(|| directory.path().join("000000000002-000000000002.run").exists());
+    assert_eq!(index.find_entry(successor.identity), Some(successor));
+    assert!(entries[1..].iter().all(|&entry| index.find_entry(entry.identity) == Some(entry)));
 }
 
 #[test]

@@ -89,6 +89,9 @@ pub trait TradeIndex: Send + Sync {
         identities.iter().enumerate().filter_map(find_entry).collect()
     }
 
+    /// Prepares a later lookup of `identities`, so that it waits less for the disk. It changes no answer.
+    fn prefetch_entries(&self, _identities: &[IdentityDigest]) {}
+
     /// Returns whether an expired entry that was found before this call may have had a successor
     /// with the same identity, which the index has dropped.
     fn may_hold_superseded_entries(&self) -> bool {

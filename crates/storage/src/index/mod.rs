@@ -6,6 +6,7 @@ mod loader;
 mod memtable;
 mod merge;
 mod page;
+mod prefetch;
 mod record;
 mod recovery;
 mod run;
@@ -19,7 +20,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
-use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::thread::{self, JoinHandle};
 
 use hinterland_types::{Height, IdentityDigest, IndexEntry, QuarterHour, TradeIndex};
@@ -30,9 +31,10 @@ pub(crate) use self::loader::IndexLoader;
 use self::memtable::Memtable;
 use self::merge::{MIN_SYNCED_ENTRY_COUNT, merge_runs};
 use self::page::IndexSalt;
+use self::prefetch::{PrefetchCache, RunLookup};
 pub use self::record::IdentityRecord;
 pub(crate) use self::recovery::check_index_versions;
-use self::run::{Run, RunHeights};
+use self::run::{Run, RunHeights, count_entries};
 use self::stored_filter::load_filter;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::DirectoryLock;
@@ -45,6 +47,9 @@ const SMALL_MERGE_RATIOS: RangeInclusive<usize> = 5..=10;
 const MAX_EXPIRED_PERCENTS: RangeInclusive<usize> = 12..=28;
 /// `insert_entries` blocks when this many memtables wait for the one that is being flushed.
 const FLUSH_QUEUE_LENGTH: usize = 2;
+/// A smaller index takes under 1.6 GB of the page cache, and its filter passes so few absent identities
+/// that a prefetch costs more than it saves.
+const MIN_PREFETCHED_ENTRY_COUNT: usize = 1 << 25;
 
 /// Opens the trade index in `directory`. It discards what is damaged or above `finalized_height`,
 /// and the caller inserts the missing heights again by applying the stored blocks.
@@ -79,6 +84,8 @@ pub struct DiskTradeIndex {
     shared: Arc<Shared>,
     memtable_capacity: usize,
     keeps_expired: bool,
+    min_prefetched_entry_count: usize,
+    prefetched: Mutex<PrefetchCache>,
     /// `None` only during `drop`.
     flush_queue: Option<SyncSender<FlushRequest>>,
     threads: Vec<JoinHandle<()>>,
@@ -180,6 +187,8 @@ impl DiskTradeIndex {
             shared,
             memtable_capacity: rand::random_range(MEMTABLE_CAPACITIES),
             keeps_expired: false,
+            min_prefetched_entry_count: MIN_PREFETCHED_ENTRY_COUNT,
+            prefetched: Mutex::default(),
             flush_queue: Some(flush_queue),
             threads,
             _directory_lock: directory_lock,
@@ -201,6 +210,11 @@ impl DiskTradeIndex {
         self.shared.write_state().min_synced_entry_count = entry_count;
     }
 
+    /// Sets the number of entries in runs from which `prefetch_entries` has an effect.
+    pub fn set_min_prefetched_entry_count(&mut self, entry_count: usize) {
+        self.min_prefetched_entry_count = entry_count;
+    }
+
     /// Makes the index ignore expiry, as an archive does.
     pub fn set_keeps_expired(&mut self, keeps_expired: bool) {
         self.keeps_expired = keeps_expired;
@@ -209,6 +223,20 @@ impl DiskTradeIndex {
     /// Returns the height up to which the index holds every block.
     pub fn get_indexed_height(&self) -> Height {
         self.shared.read_state().memtable_heights.last
+    }
+
+    fn lock_prefetched(&self) -> MutexGuard<'_, PrefetchCache> {
+        self.prefetched.lock().expect("no thread panics with the cache locked")
+    }
+
+    /// Reads those of `runs` that no prefetch of `identity` has covered.
+    fn find_in_runs(&self, runs: &[Arc<Run>], hash: u64, identity: IdentityDigest) -> RunLookup {
+        let prefetched = self.lock_prefetched().get_lookup(identity);
+        let mut later_runs =
+            runs.iter().rev().take_while(|run| run.heights.last > prefetched.height);
+        let entry = later_runs.find_map(|run| panic_on_error(run.find_entry(hash, identity)));
+        let height = runs.last().map_or(Height(0), |run| run.heights.last);
+        RunLookup { entry: entry.or(prefetched.entry), height: height.max(prefetched.height) }
     }
 }
 
@@ -236,13 +264,30 @@ impl TradeIndex for DiskTradeIndex {
         let runs = state.runs.clone();
         drop(state);
         for index in (0..identities.len()).filter(|&index| may_be_in_runs[index]) {
-            entries
-                .extend(find_in_runs(&runs, hashes[index], identities[index]).map(|e| (index, e)));
+            let lookup = self.find_in_runs(&runs, hashes[index], identities[index]);
+            entries.extend(lookup.entry.map(|entry| (index, entry)));
         }
         // The sort is stable, so the entry of the newest memtable remains.
         entries.sort_by_key(|&(index, _)| index);
         entries.dedup_by_key(|&mut (index, _)| index);
         entries
+    }
+
+    fn prefetch_entries(&self, identities: &[IdentityDigest]) {
+        let salt = self.shared.salt;
+        let state = self.shared.read_state();
+        if count_entries(&state.runs) < self.min_prefetched_entry_count {
+            return;
+        }
+        let hashes: Vec<_> = identities.iter().map(|&i| salt.hash_identity(i)).collect();
+        let may_be_in_runs: Vec<_> =
+            hashes.iter().map(|&hash| state.may_be_in_runs(hash)).collect();
+        let runs = state.runs.clone();
+        drop(state);
+        for index in (0..identities.len()).filter(|&index| may_be_in_runs[index]) {
+            let lookup = self.find_in_runs(&runs, hashes[index], identities[index]);
+            self.lock_prefetched().insert_lookup(identities[index], lookup);
+        }
     }
 
     /// A run keeps its expired entries until it is merged, while newer runs drop theirs.
@@ -295,10 +340,6 @@ impl Drop for DiskTradeIndex {
             thread.join().ok();
         }
     }
-}
-
-fn find_in_runs(runs: &[Arc<Run>], hash: u64, identity: IdentityDigest) -> Option<IndexEntry> {
-    runs.iter().rev().find_map(|run| panic_on_error(run.find_entry(hash, identity)))
 }
 
 /// A wrong answer could settle a trade twice, so execution stops the node, and a client's lookup
