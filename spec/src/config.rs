@@ -34,6 +34,9 @@ pub struct Config {
     /// Models changes of the validator set, in place of recovery, open votes and invalid blocks.
     #[arg(long = "epochs")]
     pub has_epochs: bool,
+    /// Models only the readiness signatures and the activation of a pending change.
+    #[arg(long = "readiness", conflicts_with_all = ["has_epochs", "max_restores"])]
+    pub has_readiness: bool,
     /// How many restore plans may exist. It selects the model of restores, in which each loss rolls back a quorum.
     #[arg(long, default_value_t = 0, conflicts_with = "has_epochs")]
     pub max_restores: u8,
@@ -74,6 +77,18 @@ pub enum Mutation {
     ActivateOnCertificate,
     /// Epochs: a validator that loses its data forgets that its epoch has ended.
     SkipEpochWatermark,
+    /// Readiness: a validator signs without the keys or the binary of the change.
+    SignUnprepared,
+    /// Readiness: a signature counts for ever.
+    SkipReadinessAge,
+    /// Readiness: a signature counts for any change.
+    SkipChangeDigest,
+    /// Readiness: an activation needs no quorum of the next validators.
+    SkipReadyQuorum,
+    /// Readiness: an activation does not need the nodes that the change adds.
+    SkipRequiredNodes,
+    /// Readiness: a cancelled or replaced change can activate.
+    SkipPendingCheck,
     /// Restores: a rolled-back validator signs statuses before it has recovered.
     SignStatusAfterRollback,
     /// Restores: a validator that has signed a plan still signs in the earlier epochs.

@@ -9,6 +9,7 @@ use foldhash::fast::RandomState;
 use rayon::prelude::*;
 
 use crate::epochs::EpochState;
+use crate::readiness::ReadinessState;
 use crate::restores::RestoreState;
 use crate::state::State;
 use crate::{Config, Violation};
@@ -65,6 +66,8 @@ impl fmt::Display for Verdict {
 pub fn check_model(config: &Config) -> Verdict {
     if config.max_restores > 0 {
         search_states::<RestoreState>(config)
+    } else if config.has_readiness {
+        search_states::<ReadinessState>(config)
     } else if config.has_epochs {
         search_states::<EpochState>(config)
     } else {

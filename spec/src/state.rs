@@ -161,6 +161,12 @@ pub enum Violation {
     LostBlock { block: Block },
     #[display("the abandoned block {block} verifies under the latest restore certificate")]
     AbandonedBlock { block: Block },
+    #[display("a change activates that is not pending")]
+    UnscheduledActivation,
+    #[display(
+        "a change activates although its added validator or a quorum has not just been prepared"
+    )]
+    UnreadyActivation,
 }
 
 #[derive(Debug, Clone, BorshSerialize)]

@@ -127,6 +127,30 @@ fn restoring_the_validators_of_an_ended_epoch_forks_only_without_the_watermark()
     assert_fork_for_each(bounds, &["skip-epoch-watermark"]);
 }
 
+const READINESS_BOUNDS: &str = "--readiness --byzantine 1";
+
+#[test]
+fn only_the_pending_change_activates_and_only_with_prepared_validators() {
+    assert_safe(READINESS_BOUNDS);
+}
+
+#[test]
+fn change_activates_wrongly_without_any_one_readiness_rule() {
+    for mutation in [
+        "sign-unprepared",
+        "skip-readiness-age",
+        "skip-change-digest",
+        "skip-ready-quorum",
+        "skip-required-nodes",
+    ] {
+        assert_eq!(find_violation(READINESS_BOUNDS, mutation), Violation::UnreadyActivation);
+    }
+    assert_eq!(
+        find_violation(READINESS_BOUNDS, "skip-pending-check"),
+        Violation::UnscheduledActivation
+    );
+}
+
 const RESTORE_BOUNDS: &str = "--byzantine 1 --max-restores 2 --max-losses 2 --rounds 2";
 /// A dead branch needs five views.
 const BRANCH_BOUNDS: &str = "--byzantine 1 --max-restores 1 --max-losses 1 --rounds 5";

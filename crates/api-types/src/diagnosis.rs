@@ -82,10 +82,11 @@ pub enum ProblemKind {
     MissingKeys,
     RolledBack,
     WatermarkOutdated,
+    MissingRelease,
 }
 
 impl ProblemKind {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::NotMember,
         Self::Isolated,
         Self::GenesisInFuture,
@@ -105,6 +106,7 @@ impl ProblemKind {
         Self::MissingKeys,
         Self::RolledBack,
         Self::WatermarkOutdated,
+        Self::MissingRelease,
     ];
 }
 

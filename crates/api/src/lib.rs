@@ -24,12 +24,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::thread;
 
-use hinterland_api_types::{BlockTiming, Diagnosis};
+use hinterland_api_types::{BlockTiming, Diagnosis, NodeReadiness};
 use hinterland_ledger::LedgerView;
 use hinterland_storage::{StorageError, StoreReader};
 use hinterland_types::{
-    Batch, Chain, Directory, EpochRegistry, FinalizedBlock, Height, NodeSet, NodeStatus,
-    ResultTree, SubmissionError, Timestamp,
+    Batch, Directory, EpochRegistry, FinalizedBlock, Height, NodeStatus, ResultTree,
+    SubmissionError, Timestamp,
 };
 use tokio::net::TcpListener;
 
@@ -43,8 +43,6 @@ use crate::tls::TlsServer;
 
 pub type SubmissionFuture<'a> =
     Pin<Box<dyn Future<Output = Result<(), SubmissionError>> + Send + 'a>>;
-
-pub type ReadinessFuture = Pin<Box<dyn Future<Output = Result<(), String>> + Send>>;
 
 /// What the server needs from its node. No method may block.
 pub trait NodeHandle: Send + Sync {
@@ -83,9 +81,8 @@ pub trait NodeHandle: Send + Sync {
         false
     }
 
-    /// Checks that enough of `nodes` run with their keys to finalize blocks of `chain`, or says why not.
-    fn check_readiness(&self, _chain: Chain, _nodes: NodeSet) -> ReadinessFuture {
-        Box::pin(async { Ok(()) })
+    fn get_readiness(&self) -> NodeReadiness {
+        NodeReadiness::default()
     }
 
     /// Returns the time that the node's slots follow.

@@ -24,7 +24,7 @@ pub const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct ChainArgs {
     /// A devnet directory, which provides the genesis file and the keys
     #[arg(long, value_name = "DIR")]
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
     /// The genesis file, which also lists the endpoints
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,

@@ -13,6 +13,7 @@ mod diagnosis;
 mod environment;
 mod identity;
 mod lost_blocks;
+mod readiness;
 mod receipt_bundle;
 mod reused_ids;
 mod session;
@@ -84,6 +85,7 @@ enum Command {
     Deploy(commands::deploy::Args),
     Host(commands::host::Args),
     Status(commands::status::Args),
+    Upgrade(commands::upgrade::Args),
     Restore(commands::restore::Args),
     Keygen(commands::keygen::Args),
     Genesis(commands::genesis::Args),
@@ -133,6 +135,7 @@ fn main() -> ExitCode {
         Command::Deploy(args) => commands::deploy::run(args),
         Command::Host(args) => commands::host::run(args),
         Command::Status(args) => commands::status::run(args),
+        Command::Upgrade(args) => commands::upgrade::run(args),
         Command::Restore(args) => commands::restore::run(args),
         Command::Keygen(args) => commands::keygen::run(args),
         Command::Genesis(args) => commands::genesis::run(args),

@@ -2,11 +2,11 @@
 //! limits bound the memory that a lying node can make a client allocate.
 
 use hinterland_api_types::{
-    AccountResponse, AccountsResponse, BlockRangesResponse, BlockResponse, BookResponse, Diagnosis,
-    DirectoryResponse, EpochsResponse, HeadsResponse, HouseBooksResponse, LookupResponse,
-    MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_LOOKUP_IDENTITIES, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
-    MAX_SETTLEMENT_PAGE_TRADES, SearchResponse, StatusResponse, TimingsResponse, TradeResponse,
-    TransactionResponse,
+    AccountResponse, AccountsResponse, BlockRangesResponse, BlockResponse, BookResponse,
+    ChangeResponse, Diagnosis, DirectoryResponse, EpochsResponse, HeadsResponse,
+    HouseBooksResponse, LookupResponse, MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_LOOKUP_IDENTITIES,
+    MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, MAX_SETTLEMENT_PAGE_TRADES, SearchResponse, StatusResponse,
+    TimingsResponse, TradeResponse, TransactionResponse,
 };
 use hinterland_types::{
     BlockHeader, Chain, MAX_CYCLE_COUNT, MAX_OPEN_ITEMS_PER_PAGE, MAX_PARTICIPANT_COUNT,
@@ -73,6 +73,7 @@ impl JsonResponse for BlockResponse {
     const IS_PUBLIC: bool = true;
 }
 impl JsonResponse for BlockRangesResponse {}
+impl JsonResponse for ChangeResponse {}
 impl JsonResponse for Diagnosis {}
 impl JsonResponse for TransactionResponse {
     const IS_PUBLIC: bool = true;

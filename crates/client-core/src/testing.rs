@@ -74,21 +74,21 @@ pub fn change_nodes(
     new_node: NodeId,
 ) -> Arc<Chain> {
     let chain = &fixture.chain;
-    let parent = ledger.get_view().block();
-    let slot = parent.slot.next();
-    let update = NodeUpdate {
-        node: new_node,
-        address: String::new(),
-        api_url: String::new(),
-        keys: NodeKeys::generate(new_node.role).public_keys(),
-    };
-    let change = NodeChange { epoch: Epoch(0), removals, updates: vec![update] };
-    let signed = fixture.sign_transaction(AdminAction::ChangeNodes(change), slot);
-    let batch = Arc::new(Batch::from_transaction(signed, slot).unwrap());
-    let producer = chain.get_producer(slot, 0);
-    let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 1 };
-    let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
-    let block = ledger.build_block(&template, &[batch], key).unwrap();
+    let keys = NodeKeys::generate(new_node.role);
+    let (address, api_url) = Default::default();
+    let update = NodeUpdate { node: new_node, address, api_url, keys: keys.public_keys() };
+    let change = NodeChange::new(Epoch(0), removals, vec![update]);
+    let mut parent = ledger.get_view().block();
+    let [_, block] =
+        fixture.create_change_batches(&change, parent.slot.next(), &[keys]).map(|batch| {
+            let slot = parent.slot.next();
+            let producer = chain.get_producer(slot, 0);
+            let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: 1 };
+            let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
+            let block = ledger.build_block(&template, &[batch], key).unwrap();
+            parent = block.to_ref();
+            block
+        });
     let proof = EpochProof::for_block(&block, &fixture.prove_finality(&block).certificate);
     Arc::new(chain.with_epoch(&Arc::new(proof.unwrap())).unwrap())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hinterland_api_types::{EpochsResponse, MAX_EPOCH_PROOFS_PER_RESPONSE};
-use hinterland_types::NodeId;
+use hinterland_types::{Epoch, NodeId};
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
@@ -15,6 +15,7 @@ use crate::failover::MAX_CONCURRENT_REQUESTS;
 use crate::transport::{NodeError, Payload};
 
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl ChainReader {
     /// Asks the endpoint of every node of every known epoch for later epochs, and then those of the
@@ -43,6 +44,27 @@ impl ChainReader {
             }
         };
         let _ = timeout(max_duration, search).await;
+    }
+
+    /// Waits, without a timeout, until a verified proof has ended `epoch`.
+    pub async fn wait_for_epoch_end(&self, epoch: Epoch) {
+        let poll_nodes = async {
+            let mut interval = MIN_POLL_INTERVAL;
+            loop {
+                // A node that does not answer delays no later round.
+                tokio::join!(self.refresh_epochs(8 * interval), sleep(interval));
+                interval = DISCOVERY_INTERVAL.min(interval * 5 / 4);
+            }
+        };
+        let wait_for_proof = async {
+            while self.chain().epoch() <= epoch {
+                sleep(MIN_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = poll_nodes => {}
+            () = wait_for_proof => {}
+        }
     }
 
     /// Refreshes the epochs after every node has failed, and pauses if there is no later one.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use hinterland_dissemination::{self as data};
 use hinterland_types::{Block, EpochProof, NodeId, SubmissionError};
 
+use crate::activation::Activation;
 use crate::context::Context;
 use crate::epochs::RestoreMonitor;
 use crate::fallback::Fallback;
@@ -21,6 +22,7 @@ pub(crate) struct Components {
     pub replica: Replica,
     pub archives: Archives,
     pub restores: RestoreMonitor,
+    pub activation: Activation,
     pub fallback: Fallback,
     pub validator: Option<Validator>,
     pub leader: Option<Leader>,
@@ -39,6 +41,12 @@ impl Components {
                 if let Err(error) = result.and(self.restores.handle_proof(context.chain, &proof)) {
                     tracing::debug!(%error, "a fetched epoch proof does not verify");
                 }
+            }
+            Event::ChangePending(pending) => {
+                self.activation = Activation::new(context.chain, pending)
+            }
+            Event::Ready { change_digest, signature } => {
+                Activation::send_signature(context, change_digest, signature);
             }
             Event::PeerConnected(peer) => {
                 epochs::send_start_proof(context, context.chain, peer);
@@ -150,6 +158,10 @@ impl Components {
             return;
         }
         let mut demand = Demand::default();
+        // A binary of another release only completes the previous epoch.
+        if context.chain.find_other_release().is_some() {
+            return replica.execute_blocks(context, demand);
+        }
         fallback.advance(context, replica, &mut demand);
         if let Some(leader) = leader {
             leader.advance(context, replica, fallback, &mut demand);

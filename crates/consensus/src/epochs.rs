@@ -4,6 +4,7 @@
 //! on. It drops the messages of every other epoch. Final blocks and snapshots belong to no epoch,
 //! because their proofs verify under the epoch that they name.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hinterland_dissemination::{DataMessage, Item};
@@ -16,7 +17,7 @@ use crate::context::{Context, PeerError};
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Membership {
     Member,
-    /// The epoch lists the node with keys that it does not hold, or may not use.
+    /// The epoch lists the node with keys that it does not hold or may not use, or has another release.
     Keyless,
     /// Only an earlier epoch lists the node.
     Removed,
@@ -27,6 +28,7 @@ pub(crate) enum Membership {
 impl Membership {
     pub fn new(chain: &Chain, node: NodeId, keys: Option<&NodeKeys>) -> Self {
         match chain.get_node(node) {
+            Some(_) if chain.find_other_release().is_some() => Self::Keyless,
             Some(member) if keys.is_some_and(|keys| keys.matches(&member.keys)) => Self::Member,
             Some(_) => Self::Keyless,
             None if chain.find_removal_height(node).is_some() => Self::Removed,
@@ -102,6 +104,7 @@ fn find_message_epoch(message: &Message) -> Option<Epoch> {
         | Message::SnapshotRequest(_)
         | Message::Snapshot { .. }
         | Message::ArchiveStatus(..)
+        | Message::Readiness { .. }
         | Message::EpochProof(_)
         | Message::EpochRequest(_) => return None,
     })
@@ -110,6 +113,7 @@ fn find_message_epoch(message: &Message) -> Option<Epoch> {
 /// Handles what `message` says about epochs. Returns whether the roles should receive it.
 pub(crate) fn filter_message(
     context: &mut Context,
+    learners: &BTreeSet<NodeId>,
     sender: NodeId,
     message: &Message,
 ) -> Result<bool, PeerError> {
@@ -150,15 +154,41 @@ pub(crate) fn filter_message(
             | Message::Snapshot { .. }
             | Message::SyncProgress(..)
     );
-    Ok(epoch == chain.epoch() && (is_data || chain.get_node(sender).is_some()))
+    let is_from_learner = matches!(
+        message,
+        Message::ProgressRequest { .. }
+            | Message::SyncRequest { .. }
+            | Message::SnapshotRequest(_)
+            | Message::Readiness { .. }
+    ) && learners.contains(&sender);
+    // A block under unknown rules would fail its replay, and so become evidence against its producer.
+    let is_of_other_release =
+        find_message_epoch(message).is_some() && chain.find_other_release().is_some();
+    Ok(epoch == chain.epoch()
+        && !is_of_other_release
+        && (is_data || is_from_learner || chain.get_node(sender).is_some()))
 }
 
 /// Returns whether `recipient` may get `message`. A node outside the epoch gets requests, epoch proofs,
-/// and the blocks up to its removal, which it may need before it can serve the last one.
-pub(crate) fn may_receive(chain: &Chain, recipient: NodeId, message: &Message) -> bool {
+/// and the blocks up to its removal, which it may need before it can serve the last one. A learner also
+/// gets certificates and the answers to its requests.
+pub(crate) fn may_receive(
+    chain: &Chain,
+    learners: &BTreeSet<NodeId>,
+    recipient: NodeId,
+    message: &Message,
+) -> bool {
     let precedes_removal = |height| Some(height) <= chain.find_removal_height(recipient);
     match message {
         _ if chain.get_node(recipient).is_some() => true,
+        Message::Progress(_)
+        | Message::SyncProgress(..)
+        | Message::FinalizedBlocks(_)
+        | Message::Data(DataMessage::PayloadIndex(_) | DataMessage::Batches(..))
+            if learners.contains(&recipient) =>
+        {
+            true
+        }
         Message::EpochProof(_)
         | Message::EpochRequest(_)
         | Message::ProgressRequest { .. }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use hinterland_dissemination::{Statistics, VerificationReport, VerificationTask};
 use hinterland_types::{
     ArchivedHeights, Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof,
-    FinalizedBlock, Height, NodeId, NodeKeys, NodeStatus, Nonce, Regions, Restore, SafetyRecord,
-    SubmissionError,
+    FinalizedBlock, Hash, Height, NodeId, NodeKeys, NodeStatus, Nonce, PendingChange,
+    ReadinessSignature, Regions, Restore, SafetyRecord, SubmissionError,
 };
 
 use crate::{
@@ -96,6 +96,13 @@ pub enum Event {
     /// Whether the node must act as if it lacked its keys, because it could forget its epoch. It
     /// precedes the [`Event::Persisted`] of every vote in that epoch.
     KeysWithheld(bool),
+    /// The pending change of the latest published block differs from that of the previous such event.
+    ChangePending(Option<Arc<PendingChange>>),
+    /// The node could work after the pending change. The driver repeats the event while that holds.
+    Ready {
+        change_digest: Hash,
+        signature: ReadinessSignature,
+    },
 }
 
 #[derive(Debug, Clone)]

@@ -32,6 +32,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod activation;
 mod components;
 mod context;
 mod decision;

@@ -7,16 +7,14 @@ use hinterland_dissemination::{DataMessage, TrafficClass};
 use hinterland_types::{
     AggregateSignature, ArchivedHeights, Block, BlockHeader, BlockId, BlockRef, Epoch, EpochProof,
     Evidence, FinalizedBlock, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, ProducerIndex,
-    QuorumCertificate, Signable, Signature, SignatureShare, SignedHeader, SignedProposal, Slot,
-    Term, TimeoutCertificate, Timestamp, View, Vote,
+    QuorumCertificate, ReadinessSignature, Signable, Signature, SignatureShare, SignedHeader,
+    SignedProposal, Slot, Term, TimeoutCertificate, Timestamp, View, Vote,
 };
 
 use crate::{
     EndorsedItem, SnapshotPart, SnapshotRequest, SyncItem, SyncOrder, SyncProgress, SyncStatus,
 };
 
-/// Changes whenever nodes of the previous version could not decode a [`Message`] or execute a block.
-pub const PROTOCOL_VERSION: u32 = 9;
 /// The size at which a [`Message::FinalizedBlocks`] takes no further block.
 pub const SYNC_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 256 * 1024;
@@ -104,6 +102,11 @@ pub enum Message {
     /// A producer's [`Self::Heartbeat`] to the leader on a second connection, because the retransmission
     /// of one packet can delay a connection for longer than the heartbeat timeout.
     BulkHeartbeat,
+    /// From a node of the next epoch to the producers, while a change is pending.
+    Readiness {
+        change_digest: Hash,
+        signature: ReadinessSignature,
+    },
 }
 
 impl Message {
@@ -143,6 +146,7 @@ impl Message {
             | Self::SyncStatus(_)
             | Self::SnapshotRequest(_)
             | Self::ArchiveStatus(..)
+            | Self::Readiness { .. }
             | Self::EpochProof(_)
             | Self::EpochRequest(_) => TrafficClass::Control,
         }

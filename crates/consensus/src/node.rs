@@ -8,6 +8,7 @@ use hinterland_types::{
     Chain, NodeId, NodeKeys, NodeState, NodeStatus, Nonce, Regions, SubmissionError, Topology,
 };
 
+use crate::activation::Activation;
 use crate::components::Components;
 use crate::context::Context;
 use crate::epochs::{Membership, RestoreMonitor, may_receive};
@@ -88,6 +89,7 @@ impl Node {
                 replica,
                 archives,
                 restores: RestoreMonitor::default(),
+                activation: Activation::default(),
                 fallback,
                 validator: None,
                 leader: None,
@@ -128,6 +130,7 @@ impl Node {
         self.topology = Arc::new(Topology::new(&self.chain, &self.regions));
         self.data.enter_epoch(self.chain.clone(), self.topology.clone());
         self.components.replica.enter_epoch(&self.chain, self.recovery_nonce, now, actions);
+        self.components.activation = Activation::default();
         self.start_roles(now);
         let proof = self.chain.start_proof().expect("a later epoch has a proof").clone();
         let recipients = self.connected_peers.iter().copied().collect();
@@ -259,9 +262,10 @@ impl Protocol for Node {
             self.enter_epoch(now, chain, &mut output.actions);
             event = Event::Tick;
         }
+        let learners = self.components.activation.learners();
         output.actions.retain_mut(|action| {
             let Action::Send { recipients, message } = action else { return true };
-            recipients.retain(|&recipient| may_receive(&self.chain, recipient, message));
+            recipients.retain(|&recipient| may_receive(&self.chain, learners, recipient, message));
             !recipients.is_empty()
         });
         output

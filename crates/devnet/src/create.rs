@@ -192,6 +192,7 @@ pub(crate) fn init_node(
         chain_id: chain.id(),
         key_file: layout.get_key_files(node).secret_file,
         epoch_floor_file: None,
+        release_directory: None,
         trust_file: None,
         min_network_delay_ms: None,
         data_directory: layout.get_data_directory(node),

@@ -2,7 +2,7 @@
 
 use hinterland_types::{
     Authority, BatchError, BatchId, BlockId, Epoch, Height, MAX_BLOCK_BYTES, ProducerIndex,
-    RulesVersion, Slot, TransactionId,
+    ReadinessError, Release, RulesVersion, Slot, TransactionId,
 };
 
 /// Why a block fails replay.
@@ -38,6 +38,12 @@ pub enum InvalidBlock {
     UnrevealedReference { height: Height },
     #[error("references has no exact reference of a payment that is still to be revealed")]
     NoUnrevealedReference,
+    #[error("the block has more than one activate_change")]
+    RepeatedActivation,
+    #[error("activate_change: {0}")]
+    NotReady(#[from] ReadinessError),
+    #[error("the epoch has the rules of release {release}, which this binary lacks")]
+    UnknownRules { release: Release },
     #[error("the header has {field} {actual}; expected {expected}")]
     WrongHeaderField { field: &'static str, actual: String, expected: String },
     /// The values are omitted because they are private.

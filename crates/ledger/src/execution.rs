@@ -15,7 +15,7 @@ use crate::request::ResolvedBatch;
 use crate::rules::decide_outcome;
 use crate::state::State;
 use crate::transition::Transition;
-use crate::validation::{check_header, find_child_epoch};
+use crate::validation::{check_header, find_child_epoch, find_release_rules};
 use crate::{BlockTemplate, InvalidBlock, LedgerView};
 
 /// The final results of the ancestors of a block.
@@ -62,8 +62,8 @@ pub(crate) struct Execution {
     identities: IdentityTable<IdentityDigest>,
 }
 
-/// Executes `block` under its parent's rules version and then under each later one, until one
-/// reproduces its header. `state_root` commits to the version, so at most one does.
+/// Executes `block` under the rules of its epoch's release. Before the first release, it tries the parent's
+/// version and each later one, until one reproduces the header, whose `state_root` commits to it.
 pub(crate) fn reproduce_block(
     chain: &Chain,
     parent: &State,
@@ -71,7 +71,7 @@ pub(crate) fn reproduce_block(
     block: &Block,
     source: &OutcomeSource,
 ) -> Result<Execution, InvalidBlock> {
-    let mut rules_version = parent.rules.version;
+    let mut rules_version = find_release_rules(chain, parent)?.unwrap_or(parent.rules.version);
     loop {
         let result = execute_block(chain, parent, template, rules_version, block.batches(), source)
             .and_then(|execution| {
@@ -108,7 +108,7 @@ pub(crate) fn execute_block(
         return Err(InvalidBlock::UnsupportedIntent { rules_version });
     }
     for transaction in iter_transactions(batches) {
-        parent.check_action(chain, rules, &transaction.action)?;
+        parent.check_action(chain, template.slot, rules, &transaction.action)?;
     }
     let chain = &find_child_epoch(chain, parent)?;
     let mut transition = Transition::begin(chain, parent, template.slot, rules, batches);

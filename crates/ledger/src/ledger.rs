@@ -11,7 +11,7 @@ use hinterland_types::{
 
 use crate::execution::{Execution, History, OutcomeSource, execute_block, reproduce_block};
 use crate::state::State;
-use crate::validation::{PayloadValidator, check_write_set};
+use crate::validation::{PayloadValidator, check_write_set, find_release_rules};
 use crate::{ExecutionError, InvalidBlock, LedgerView};
 
 /// What a producer decides about a block before it is executed.
@@ -59,7 +59,7 @@ impl Ledger {
             finalized,
             executed: BTreeMap::new(),
             draft: None,
-            build_version: RulesVersion::LATEST,
+            build_version: RulesVersion::WITHOUT_RELEASE,
         }
     }
 
@@ -139,7 +139,12 @@ impl Ledger {
                 && (are_all_valid || batch.verify(chain, &parent.directory).is_ok())
                 && batch.transaction().is_none_or(|transaction| {
                     parent
-                        .check_action(chain, rules_version.get_rules(), &transaction.action)
+                        .check_action(
+                            chain,
+                            template.slot,
+                            rules_version.get_rules(),
+                            &transaction.action,
+                        )
                         .is_ok()
                 })
                 && validator.admit_batch(batch).is_ok()
@@ -211,10 +216,12 @@ impl Ledger {
         self.executed.get(&block_id).map(|(_, execution)| &execution.tree)
     }
 
-    /// Returns whether an executed, unfinalized block has a rules version before the latest.
+    /// Returns whether an executed, unfinalized block has an earlier rules version than producers use.
     pub fn has_old_rules(&self, block_id: BlockId) -> bool {
         let entry = self.executed.get(&block_id);
-        entry.is_some_and(|(_, execution)| execution.state.rules.version < RulesVersion::LATEST)
+        entry.is_some_and(|(_, execution)| {
+            execution.state.rules.version < RulesVersion::WITHOUT_RELEASE
+        })
     }
 
     fn is_executed(&self, block_id: BlockId) -> bool {
@@ -258,7 +265,8 @@ impl Ledger {
     }
 
     fn select_build_version(&self, parent: &State) -> Result<RulesVersion, InvalidBlock> {
-        Ok(self.build_version.max(parent.rules.version))
+        let release_rules = find_release_rules(&self.finalized.chain, parent)?;
+        Ok(release_rules.unwrap_or(self.build_version.max(parent.rules.version)))
     }
 
     /// Forgets the executed blocks that do not descend from the finalized block.

@@ -28,6 +28,7 @@ pub(crate) struct PayloadValidator<'a> {
     row_count: usize,
     batch_keys: HashSet<u128>,
     transaction_keys: HashMap<Authority, Vec<u128>>,
+    has_activation: bool,
 }
 
 impl<'a> PayloadValidator<'a> {
@@ -57,6 +58,7 @@ impl<'a> PayloadValidator<'a> {
             row_count: 0,
             batch_keys: HashSet::default(),
             transaction_keys: HashMap::default(),
+            has_activation: false,
         })
     }
 
@@ -108,6 +110,10 @@ impl<'a> PayloadValidator<'a> {
         if row_count > MAX_ROWS_PER_BLOCK {
             return Err(InvalidBlock::TooManyRows { row_count, limit: MAX_ROWS_PER_BLOCK });
         }
+        let is_activation = matches!(transaction.action, AdminAction::ActivateChange { .. });
+        if is_activation && std::mem::replace(&mut self.has_activation, true) {
+            return Err(InvalidBlock::RepeatedActivation);
+        }
         self.row_count = row_count;
         admitted_keys.push(key);
         Ok(())
@@ -124,16 +130,21 @@ fn count_rows(action: &AdminAction) -> usize {
 }
 
 impl State {
-    /// Checks that a child under `rules` may hold a transaction with `action`.
+    /// Checks that a child in `slot` under `rules` may hold a transaction with `action`.
     pub fn check_action(
         &self,
         chain: &Chain,
+        slot: Slot,
         rules: Rules,
         action: &AdminAction,
     ) -> Result<(), InvalidBlock> {
         let is_supported = match action {
             AdminAction::DeclareLostBlocks(_) => rules.has_lost_blocks,
             _ if action.is_clearing() => rules.has_clearing,
+            AdminAction::ChangeNodes(change) if change.has_extension() => rules.has_pending_changes,
+            AdminAction::ActivateChange { .. } | AdminAction::CancelChange { .. } => {
+                rules.has_pending_changes
+            }
             _ => rules.has_settings || !action.changes_settings(),
         };
         if !is_supported {
@@ -144,6 +155,9 @@ impl State {
         {
             check_payment_reference(reference).map_err(BatchError::from)?;
         }
+        if let AdminAction::ActivateChange { change, signatures } = action {
+            self.check_activation(chain, slot, change, signatures)?;
+        }
         self.check_references(chain, rules, action)
     }
 }
@@ -151,7 +165,8 @@ impl State {
 impl LedgerView {
     /// Checks that the next block may hold a transaction with `action`.
     pub fn check_action(&self, action: &AdminAction) -> Result<(), InvalidBlock> {
-        self.state.check_action(&self.chain, RulesVersion::LATEST.get_rules(), action)
+        let rules = self.state.rules.version.max(RulesVersion::WITHOUT_RELEASE).get_rules();
+        self.state.check_action(&self.chain, self.block.slot.next(), rules, action)
     }
 }
 
@@ -162,6 +177,16 @@ pub(crate) fn find_child_epoch(chain: &Chain, parent: &State) -> Result<Chain, I
     chain
         .find_child_epoch(epoch, parent.fixed_state.height)
         .ok_or(InvalidBlock::EpochNotStarted { epoch })
+}
+
+/// Returns the rules version of a child of `parent`, if the release of its epoch fixes one.
+pub(crate) fn find_release_rules(
+    chain: &Chain,
+    parent: &State,
+) -> Result<Option<RulesVersion>, InvalidBlock> {
+    let Some(release) = find_child_epoch(chain, parent)?.release() else { return Ok(None) };
+    let rules_version = RulesVersion::from_number(release.rules_version);
+    rules_version.map(Some).ok_or(InvalidBlock::UnknownRules { release })
 }
 
 /// Checks a block's `header` against the one that execution `expected`.

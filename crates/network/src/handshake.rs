@@ -9,8 +9,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_resolver::resolve_address;
 use hinterland_types::{
-    Chain, ChainId, Epoch, GenesisNode, MAX_INDEX_IN_ROLE, NodeId, PublicKey, Role, Topology,
-    encode,
+    Chain, ChainId, Epoch, GenesisNode, LEARNER_ALIAS_OFFSET, MAX_INDEX_IN_ROLE, NodeId,
+    NodeUpdate, PendingChange, PublicKey, Role, Topology, encode,
 };
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -21,9 +21,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::counted_socket::CountedSocket;
 use crate::epoch_push::PushReceiver;
 use crate::error::ConnectionError;
-use crate::key_query::KeyQueryServer;
 use crate::tls::{Identity, PinnedKeys};
-use crate::{Lane, Lanes, NetworkConfig, PeerScope, epoch_query, socket};
+use crate::{Lane, Lanes, NetworkConfig, PeerScope, epoch_query, name_query, socket};
 
 const MIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The handshake timeout in one-way network delays: 3.4 s by default. The delay includes the wait for
@@ -107,7 +106,7 @@ impl Endpoint {
         let member_keys =
             BTreeSet::from_iter(chain.nodes().iter().map(|(_, node)| node.keys.network_key.0));
         // The entry of a later epoch replaces that of an earlier one.
-        let links: BTreeMap<_, _> = (epochs.iter().flat_map(|epoch| epoch.nodes().iter()))
+        let mut links: BTreeMap<_, _> = (epochs.iter().flat_map(|epoch| epoch.nodes().iter()))
             .filter(|&(id, _)| id != config.node)
             .filter(|&(id, _)| links_to_all || is_former(id) || topology.are_peers(config.node, id))
             .map(|(id, node)| (id, id, node))
@@ -122,6 +121,7 @@ impl Endpoint {
                 (peer, Link { own_key, peer_key, address, is_inbound: config.is_dialled_by(id) })
             })
             .collect();
+        links.extend(list_learner_links(&config, &topology));
         let identity = Identity::new(&config.network_key);
         let diallers = links.iter().filter(|(_, link)| link.is_inbound);
         let diallers =
@@ -170,17 +170,16 @@ impl Endpoint {
         Ok(self.adopt_stream(stream, peer, lane)?)
     }
 
-    /// Returns `None` if the connection was about epoch proofs or keys, or the node has no peers yet.
+    /// Returns `None` if the connection was about epoch proofs or the node's name, or the node has no peers yet.
     pub async fn accept_lane(
         &self,
         mut socket: TcpStream,
-        key_server: &KeyQueryServer,
         push_receiver: &PushReceiver,
     ) -> Result<Option<Connection>, ConnectionError> {
         self.limit_duration(async {
             if epoch_query::answer_query(&mut socket, &self.config.chain).await?
                 || push_receiver.receive_push(&mut socket, &self.config).await?
-                || key_server.answer_query(&mut socket, &self.config).await?
+                || name_query::answer_query(&mut socket, &self.config).await?
                 // The dialler would report a refused handshake as a wrong key.
                 || self.config.peer_scope == PeerScope::Empty
             {
@@ -273,6 +272,26 @@ impl Endpoint {
     }
 }
 
+/// Lists a member's links to the learners, which already try to connect as they would after the change.
+fn list_learner_links(config: &NetworkConfig, topology: &Topology) -> Vec<(NodeId, Link)> {
+    let NetworkConfig { chain, node, network_key, peer_scope, pending_change, .. } = config;
+    let has_learners = |pending: &&Arc<PendingChange>| {
+        pending.change.epoch == chain.epoch()
+            && *peer_scope != PeerScope::Empty
+            && chain.get_node(*node).is_some()
+    };
+    let changes = pending_change.iter().filter(has_learners);
+    let learners = changes.flat_map(|pending| pending.change.iter_learners(chain));
+    let create_link = |update: &NodeUpdate| Link {
+        own_key: network_key.public_key(),
+        peer_key: update.keys.network_key,
+        address: update.address.clone(),
+        is_inbound: config.is_dialled_by(update.node),
+    };
+    let peers = learners.filter(|(_, update)| topology.are_peers(*node, update.node));
+    peers.map(|(peer, update)| (peer, create_link(update))).collect()
+}
+
 /// Lists the entries that a later one of `epochs` replaced with another address and key, each with its node
 /// and an alias. No epoch can list an alias, so the protocol treats that peer as a former node.
 fn list_previous_machines(epochs: &[Chain]) -> Vec<(NodeId, NodeId, &GenesisNode)> {
@@ -283,7 +302,7 @@ fn list_previous_machines(epochs: &[Chain]) -> Vec<(NodeId, NodeId, &GenesisNode
         (previous.address != entry.address && previous.keys.network_key != entry.keys.network_key)
             .then_some((id, previous))
     });
-    let indexed = replaced.zip(MAX_INDEX_IN_ROLE + 1..=u16::MAX);
+    let indexed = replaced.zip(MAX_INDEX_IN_ROLE + 1..LEARNER_ALIAS_OFFSET);
     indexed.map(|((id, entry), index)| (id, NodeId::new(id.role, index), entry)).collect()
 }
 

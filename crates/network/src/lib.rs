@@ -11,9 +11,9 @@ mod epoch_query;
 mod error;
 mod frame;
 mod handshake;
-mod key_query;
 mod listener;
 mod liveness;
+mod name_query;
 mod outbox;
 mod session;
 mod socket;
@@ -28,7 +28,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use bytes::Bytes;
 pub use hinterland_resolver::describe_lookup_failures;
-use hinterland_types::{Chain, EpochProof, NodeId, NodePublicKeys, Regions, SigningKey};
+use hinterland_types::{Chain, EpochProof, NodeId, PendingChange, Regions, SigningKey};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
@@ -37,8 +37,7 @@ use crate::epoch_push::{PushReceiver, push_to_disconnected_peers};
 pub use crate::epoch_query::fetch_later_epochs;
 pub use crate::frame::Credit;
 use crate::handshake::{Connection, Endpoint};
-use crate::key_query::KeyQueryServer;
-pub use crate::key_query::check_node_keys;
+pub use crate::name_query::check_node_address;
 use crate::outbox::Outbox;
 use crate::session::Peer;
 pub use crate::socket::register_listener;
@@ -113,6 +112,8 @@ pub struct NetworkConfig {
     pub node: NodeId,
     pub network_key: SigningKey,
     pub peer_scope: PeerScope,
+    /// Its learners are peers too, while it is of the epoch of `chain`.
+    pub pending_change: Option<Arc<PendingChange>>,
     /// Peers with another version are refused.
     pub protocol_version: u32,
     pub limits: Lanes<LaneLimits>,
@@ -137,11 +138,6 @@ pub trait Handler: Send + Sync + 'static {
 
     /// Receives the verified proofs that a member of a later epoch has pushed, in order.
     fn handle_epoch_proofs(&self, proofs: &[Arc<EpochProof>]);
-
-    /// Returns whether the node holds the secrets of `keys`. It may block.
-    fn has_keys(&self, _keys: &NodePublicKeys) -> bool {
-        false
-    }
 }
 
 /// A node's sessions with its peers. Dropping it closes them and the listener.
@@ -191,11 +187,9 @@ impl Network {
             tasks: Mutex::default(),
         };
         network.spawn_peers(&endpoint);
-        let key_server = KeyQueryServer::new(network.handler.clone());
         let accept = listener::accept_connections(
             listener,
             network.peers.clone(),
-            key_server,
             network.push_receiver.clone(),
         );
         network.lock_tasks().spawn_on(push_to_disconnected_peers(network.peers.clone()), &runtime);
@@ -213,7 +207,16 @@ impl Network {
     /// or an address of it changes.
     pub fn set_epoch(&self, chain: Arc<Chain>, network_key: SigningKey, peer_scope: PeerScope) {
         let config = self.peers.endpoint.borrow().config.clone();
-        let endpoint = Endpoint::new(NetworkConfig { chain, network_key, peer_scope, ..config });
+        self.set_config(NetworkConfig { chain, network_key, peer_scope, ..config });
+    }
+
+    pub fn set_pending_change(&self, pending_change: Option<Arc<PendingChange>>) {
+        let config = self.peers.endpoint.borrow().config.clone();
+        self.set_config(NetworkConfig { pending_change, ..config });
+    }
+
+    fn set_config(&self, config: NetworkConfig) {
+        let endpoint = Endpoint::new(config);
         self.spawn_peers(&endpoint);
         self.peers.endpoint.send_replace(Arc::new(endpoint));
     }

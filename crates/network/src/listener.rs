@@ -9,7 +9,6 @@ use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::epoch_push::PushReceiver;
-use crate::key_query::KeyQueryServer;
 use crate::{Lane, Peers};
 
 /// The number of concurrent handshakes beyond those that all peers need when they dial at once.
@@ -20,7 +19,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) async fn accept_connections(
     listener: TcpListener,
     peers: Arc<Peers>,
-    key_server: KeyQueryServer,
     push_receiver: Arc<PushReceiver>,
 ) {
     let mut handshakes = JoinSet::new();
@@ -49,10 +47,9 @@ pub(crate) async fn accept_connections(
             handshakes.join_next().await;
         }
         let peers = peers.clone();
-        let key_server = key_server.clone();
         let push_receiver = push_receiver.clone();
         let handshake = handshakes.spawn(async move {
-            match endpoint.accept_lane(socket, &key_server, &push_receiver).await {
+            match endpoint.accept_lane(socket, &push_receiver).await {
                 Ok(None) => {}
                 Ok(Some(connection)) => {
                     let acceptor = peers.read_handles()[&connection.peer].connections.clone();

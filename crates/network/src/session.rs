@@ -4,7 +4,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hinterland_types::NodeId;
+use hinterland_types::{LEARNER_ALIAS_OFFSET, NodeId};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
@@ -182,7 +182,8 @@ async fn dial_until_connected(
     mut backoff: Duration,
 ) -> Lanes<Stream> {
     let connector = endpoint.create_connector(peer);
-    let mut has_warned = false;
+    // A node that gets new keys on its current machine presents the old ones until the change.
+    let mut has_warned = peer.index >= LEARNER_ALIAS_OFFSET;
     loop {
         match endpoint.dial_session(peer, &connector).await {
             Ok(streams) => return streams,

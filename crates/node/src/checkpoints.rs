@@ -8,6 +8,7 @@ use hinterland_consensus::{Publication, SnapshotStore};
 use hinterland_ledger::{IndexChunk, LedgerView};
 use hinterland_storage::{CheckpointWriter, SnapshotWriter, StateDirectory, StorageError};
 use hinterland_types::{FinalityProof, Height, IndexEntry, TradeIndex};
+use tokio::sync::watch;
 
 use crate::inbox::Inbox;
 
@@ -26,6 +27,8 @@ pub(crate) struct CheckpointThread {
     pub writer: CheckpointWriter,
     /// No restart needs the blocks up to this height.
     pub covered_height: Arc<AtomicU64>,
+    /// The height of the latest checkpoint of a release's last block, from which the next binary starts.
+    pub release_checkpoint_height: watch::Sender<Height>,
     pub inbox: Inbox,
 }
 
@@ -36,13 +39,28 @@ impl CheckpointThread {
             match job {
                 CheckpointJob::Writer(writer) => self.writer = *writer,
                 CheckpointJob::Block(view, proof, entries) => {
-                    if let Err(error) = self.writer.append_block(&view, &proof, &entries) {
+                    if let Err(error) = self.append_block(&view, &proof, &entries) {
                         return self.inbox.push_failure(error);
                     }
                 }
             }
             self.covered_height.store(self.writer.get_covered_height().0, Ordering::Relaxed);
         }
+    }
+
+    fn append_block(
+        &mut self,
+        view: &LedgerView,
+        proof: &FinalityProof,
+        entries: &[IndexEntry],
+    ) -> Result<(), StorageError> {
+        self.writer.append_block(view, proof, entries)?;
+        let (chain, block) = (view.chain(), view.block());
+        if chain.start_block() == block && chain.find_other_release().is_some() {
+            self.writer.write_checkpoint(proof)?;
+            self.release_checkpoint_height.send_replace(block.height);
+        }
+        Ok(())
     }
 }
 

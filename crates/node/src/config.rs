@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
 use crate::key_rotation::KeyFiles;
+use crate::releases::ReleaseDirectory;
 
 /// The content of a node's TOML configuration file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub struct NodeConfig {
     pub epoch_floor_file: Option<PathBuf>,
     /// Holds the restore certificates that the operator has installed. By default it is beside `genesis_file`.
     pub trust_file: Option<PathBuf>,
+    /// Holds the staged binaries of releases. By default it is `releases` beside `genesis_file`.
+    pub release_directory: Option<PathBuf>,
     pub data_directory: PathBuf,
     pub peer_listen_address: SocketAddr,
     pub api_listen_address: SocketAddr,
@@ -103,6 +106,7 @@ impl NodeConfig {
             vec![&mut config.genesis_file, &mut config.key_file, &mut config.data_directory];
         paths.extend(&mut config.epoch_floor_file);
         paths.extend(&mut config.trust_file);
+        paths.extend(&mut config.release_directory);
         if let Some(tls) = &mut config.api_tls {
             paths.extend([&mut tls.certificate_file, &mut tls.key_file]);
         }
@@ -132,6 +136,11 @@ impl NodeConfig {
 
     pub fn get_trust_path(&self) -> PathBuf {
         self.trust_file.clone().unwrap_or_else(|| self.genesis_file.with_file_name("trust.json"))
+    }
+
+    pub fn get_release_directory(&self) -> ReleaseDirectory {
+        let path = self.release_directory.clone();
+        ReleaseDirectory(path.unwrap_or_else(|| self.genesis_file.with_file_name("releases")))
     }
 
     pub(crate) fn get_key_files(&self) -> KeyFiles {

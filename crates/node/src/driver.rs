@@ -117,6 +117,9 @@ impl Driver {
         if let Event::Published { directory, .. } = &event {
             self.dispatcher.epochs.adopt_network_delay(directory.settings());
         }
+        if let Event::ChangePending(pending) = &event {
+            self.dispatcher.epochs.network.set_pending_change(pending.clone());
+        }
         if let Event::Persisted { sequence } = event {
             self.dispatcher.epochs.current.watermark.record_persisted(sequence);
         }

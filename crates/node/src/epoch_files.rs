@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use hinterland_storage::{StorageError, store_epochs};
 use hinterland_types::{Chain, Height, NodeKeys};
+use tokio::sync::watch;
 
 use crate::NodeError;
 use crate::inbox::Inbox;
@@ -22,6 +23,8 @@ pub(crate) struct EpochWrite {
     pub inbox: Inbox,
     /// The height of a final block that a proof contradicts. The node then stops, and erases nothing.
     pub fork_height: Option<Height>,
+    /// Gets `chain` once its proofs are durable.
+    pub stored_chain: watch::Sender<Arc<Chain>>,
 }
 
 impl EpochWrite {
@@ -31,7 +34,12 @@ impl EpochWrite {
         self.watermark.store_epoch(&self.chain);
         match self.fork_height {
             Some(height) => self.inbox.push_failure(NodeError::Fork { height }),
-            None => self.key_files.update_key_file(&self.chain, &self.keys),
+            None => {
+                self.key_files.update_key_file(&self.chain, &self.keys);
+                self.stored_chain.send_if_modified(|stored| {
+                    std::mem::replace(stored, self.chain.clone()).epoch() != self.chain.epoch()
+                });
+            }
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use hinterland_consensus::{FaultError, RestoreError};
 use hinterland_storage::StorageError;
 use hinterland_trust::TrustError;
 use hinterland_types::{
-    ChainId, Epoch, GenesisError, Height, NodeId, ProofError, RestorePlanError,
+    ChainId, Epoch, GenesisError, Height, NodeId, ProofError, Release, RestorePlanError,
 };
 
 /// Each message includes its cause.
@@ -83,6 +83,20 @@ pub enum NodeError {
     Trust(#[from] Box<TrustError>),
     #[error("the archive restarts to apply the blocks below its snapshot at height {height}")]
     RestartRequired { height: Height },
+    #[error(
+        "data_directory has blocks of release {release}, and this binary is of {}; stage that release \
+         with `hinterland upgrade stage`, so that {path} exists",
+        Release::OWN
+    )]
+    LaterRelease { release: Release, path: PathBuf },
+    #[error(
+        "a restore has undone release {} of this staged binary; start the node again with the \
+         installed binary",
+        Release::OWN
+    )]
+    ReleaseUndone,
+    #[error("cannot execute the staged binary {path}: {cause}")]
+    StagedBinary { path: PathBuf, cause: io::Error },
     #[error("cannot listen on {field} {address}: {cause}")]
     Listen { field: &'static str, address: SocketAddr, cause: io::Error },
     #[error("cannot {operation}: {cause}")]

@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
-use hinterland_api::{NodeHandle, ReadinessFuture, SubmissionFuture};
-use hinterland_api_types::{Diagnosis, Problem};
+use hinterland_api::{NodeHandle, SubmissionFuture};
+use hinterland_api_types::{Diagnosis, NodeReadiness, Problem};
 use hinterland_network::Network;
 use hinterland_types::{
-    Batch, Chain, Height, NodeId, NodeSet, NodeState, NodeStatus, SubmissionError, Term, Timestamp,
+    Batch, Chain, Height, NodeId, NodeState, NodeStatus, SubmissionError, Term, Timestamp,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -22,6 +22,7 @@ pub(crate) type Submission = (Arc<Batch>, Reply);
 pub(crate) struct SharedHandle {
     status: Mutex<NodeStatus>,
     diagnosis: Mutex<Arc<Diagnosis>>,
+    readiness: Mutex<NodeReadiness>,
     pub health: Arc<LocalHealth>,
     metrics: Arc<Metrics>,
     /// Unset while the node restores its ledger.
@@ -45,8 +46,15 @@ impl SharedHandle {
             known_height: Height(0),
             certified_height: Height(0),
         };
-        let (diagnosis, health) = Default::default();
-        Self { status: Mutex::new(status), diagnosis, health, metrics, running: OnceLock::new() }
+        let (diagnosis, readiness, health) = Default::default();
+        Self {
+            status: Mutex::new(status),
+            diagnosis,
+            readiness,
+            health,
+            metrics,
+            running: OnceLock::new(),
+        }
     }
 
     /// Starts to accept batches, and returns their queue.
@@ -88,6 +96,19 @@ impl SharedHandle {
         }
     }
 
+    /// Stores `readiness`, and logs each new reason for which the node is not ready.
+    pub fn set_readiness(&self, readiness: NodeReadiness) {
+        let reason = readiness.unready_reason.clone();
+        let previous = std::mem::replace(&mut *self.lock_readiness(), readiness);
+        if reason.is_some() && reason != previous.unready_reason {
+            tracing::info!(reason, "the node is not ready for the pending change");
+        }
+    }
+
+    fn lock_readiness(&self) -> MutexGuard<'_, NodeReadiness> {
+        self.readiness.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn lock_diagnosis(&self) -> MutexGuard<'_, Arc<Diagnosis>> {
         self.diagnosis.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -121,8 +142,8 @@ impl NodeHandle for SharedHandle {
         self.lock_diagnosis().clone()
     }
 
-    fn check_readiness(&self, chain: Chain, nodes: NodeSet) -> ReadinessFuture {
-        Box::pin(crate::readiness::check_readiness(chain, nodes))
+    fn get_readiness(&self) -> NodeReadiness {
+        self.lock_readiness().clone()
     }
 
     fn is_first_scrub_pending(&self) -> bool {

@@ -4,17 +4,15 @@ use std::sync::Arc;
 
 use hinterland_consensus::{Event, Message};
 use hinterland_network::{Credit, Handler, Lane};
-use hinterland_types::{EpochProof, NodeId, NodeKeys, NodePublicKeys};
+use hinterland_types::{EpochProof, NodeId};
 use tokio::sync::mpsc;
 
 use crate::NodeError;
 use crate::frame_admission::FrameAdmission;
 use crate::health::{Heartbeat, PeerEvent};
-use crate::key_rotation::KeyFiles;
 use crate::metrics::Metrics;
 use crate::outbound::get_route;
 use crate::reference_relay::ReceivedReferences;
-use crate::watermark::EpochWatermark;
 
 pub(crate) enum Input {
     /// The credit is returned to the sending peer once the event is handled.
@@ -77,10 +75,6 @@ pub(crate) struct PeerHandler {
     pub metrics: Arc<Metrics>,
     pub admission: FrameAdmission,
     pub references: ReceivedReferences,
-    /// The keys with which the node started.
-    pub keys: NodeKeys,
-    pub key_files: KeyFiles,
-    pub watermark: Arc<EpochWatermark>,
 }
 
 impl Handler for PeerHandler {
@@ -126,13 +120,6 @@ impl Handler for PeerHandler {
 
     fn handle_epoch_proofs(&self, proofs: &[Arc<EpochProof>]) {
         self.inbox.push_epoch_proofs(proofs);
-    }
-
-    /// A node that cannot write its watermark would withhold its keys in the next epoch. A
-    /// rolled-back validator would sign no status there.
-    fn has_keys(&self, keys: &NodePublicKeys) -> bool {
-        (self.keys.matches(keys) || self.key_files.has_keys(keys))
-            && self.watermark.is_ready_for_epoch()
     }
 
     fn handle_disconnection(&self, peer: NodeId) {

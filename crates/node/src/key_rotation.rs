@@ -21,11 +21,6 @@ impl KeyFiles {
         self.key_file.with_added_extension("next")
     }
 
-    /// Returns whether `key_file` or the staged file holds the secrets of `expected`.
-    pub fn has_keys(&self, expected: &NodePublicKeys) -> bool {
-        self.read_all_keys().any(|keys| keys.matches(expected))
-    }
-
     /// Reads `key_file` and the staged file, as far as they are readable.
     pub fn read_all_keys(&self) -> impl Iterator<Item = NodeKeys> + use<> {
         let paths = [self.key_file.clone(), self.get_staged_path()];

@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use crate::epochs::AddressRotation;
 use crate::execution::StopSignal;
 use crate::history::DiskHistory;
+use crate::releases::check_data_release;
 use crate::stopped_node::remove_report_nonce;
 use crate::{NodeConfig, NodeError};
 
@@ -40,6 +41,7 @@ pub(crate) fn restore_ledger(
     runtime: &Handle,
     stop: &StopSignal,
 ) -> Result<Option<Restored>, NodeError> {
+    check_data_release(config)?;
     // A certificate that is only fetched below abandons nothing: retired keys may have signed it.
     if chain.iter_restores().next().is_some() {
         let state = config.get_state_directory();

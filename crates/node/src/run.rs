@@ -7,7 +7,7 @@ use std::{io, thread};
 
 use hinterland_api::{Api, ApiConfig, Limits, TlsFiles};
 use hinterland_consensus::{Fault, FaultError, NodeSetup, Protocol, Time, create_node};
-use hinterland_types::{Chain, EpochRegistry, Role};
+use hinterland_types::{Chain, EpochRegistry, NodeKeys, Role};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -16,6 +16,7 @@ use crate::handle::SharedHandle;
 use crate::known_epochs::load_known_epochs;
 use crate::logging::schedule_exit;
 use crate::metrics::Metrics;
+use crate::releases::{Predecessor, check_data_release};
 use crate::runtimes::Runtimes;
 use crate::startup::Startup;
 use crate::{NodeConfig, NodeError};
@@ -40,6 +41,7 @@ pub struct Listeners {
 pub fn run_node(config: &NodeConfig, fault: Option<Fault>) -> Result<(), NodeError> {
     raise_open_file_limit();
     let config = NodeConfig { fault: fault.or(config.fault), ..config.clone() };
+    start_staged_release(&config)?;
     let peer = bind_listener("peer_listen_address", config.peer_listen_address)?;
     let api = bind_listener("api_listen_address", config.api_listen_address)?;
     let duplicate = |listener: &TcpListener| {
@@ -60,6 +62,36 @@ pub fn run_node(config: &NodeConfig, fault: Option<Fault>) -> Result<(), NodeErr
     }
 }
 
+/// A supervisor restarts the installed binary, which may precede the release of the stored epoch.
+fn start_staged_release(config: &NodeConfig) -> Result<(), NodeError> {
+    let (chain, _) = config.load_chain_and_keys()?;
+    if let Some(release) = load_known_epochs(config, &chain)?.find_other_release() {
+        let predecessor = Predecessor::find().unwrap_or(Predecessor::Starting);
+        config.get_release_directory().execute_binary(release, predecessor)?;
+    }
+    Ok(())
+}
+
+/// Checks that this binary accepts the configuration, the keys and the stored formats of a node. It
+/// modifies nothing, so the node may be running.
+pub fn check_node(config: &NodeConfig) -> Result<(), NodeError> {
+    let (chain, _) = load_chain(config)?;
+    check_data_release(config)?;
+    config.get_state_directory().inspect_checkpoints(&chain)?;
+    let handle = Arc::new(SharedHandle::new(&chain, config.node, Arc::new(Metrics::new())));
+    Api::new(EpochRegistry::new(chain.clone()), handle, create_api_config(config, &chain))?;
+    Ok(())
+}
+
+/// Returns the chain in the latest stored epoch, and the keys of `key_file`.
+fn load_chain(config: &NodeConfig) -> Result<(Arc<Chain>, NodeKeys), NodeError> {
+    let (chain, keys) = config.load_chain_and_keys()?;
+    let chain = chain
+        .with_min_network_delay(config.min_network_delay_ms.unwrap_or(1))
+        .map_err(NodeError::WrongMinNetworkDelay)?;
+    Ok((Arc::new(load_known_epochs(config, &chain)?), keys))
+}
+
 /// The signature of [`create_node`].
 pub trait ProtocolFactory: FnOnce(NodeSetup, Option<Fault>, Time) -> ProtocolResult {}
 
@@ -75,11 +107,7 @@ pub fn run_node_until(
     create_protocol: impl ProtocolFactory,
     shutdown: impl Future<Output = io::Result<()>>,
 ) -> Result<(), NodeError> {
-    let (chain, keys) = config.load_chain_and_keys()?;
-    let chain = chain
-        .with_min_network_delay(config.min_network_delay_ms.unwrap_or(1))
-        .map_err(NodeError::WrongMinNetworkDelay)?;
-    let chain = Arc::new(load_known_epochs(config, &chain)?);
+    let (chain, keys) = load_chain(config)?;
     let runtimes = Runtimes::new(config.node.role, &chain)
         .map_err(NodeError::wrap_io_error("start a runtime"))?;
     let metrics = Arc::new(Metrics::new());

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::thread::Scope;
 
 use hinterland_api::Api;
-use hinterland_consensus::{NodeSetup, PROTOCOL_VERSION};
+use hinterland_consensus::NodeSetup;
 use hinterland_network::{Network, NetworkConfig, PeerScope};
-use hinterland_types::{Chain, EpochRegistry, NodeKeys, Nonce, Role};
+use hinterland_types::{Chain, EpochRegistry, NodeKeys, Nonce, Release, Role};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -21,6 +21,7 @@ use crate::inbox::{Inbox, PeerHandler};
 use crate::metrics::Metrics;
 use crate::outbound::{LANE_LIMITS, MessageSender};
 use crate::reference_relay::ReceivedReferences;
+use crate::releases::Predecessor;
 use crate::restore::{Restored, restore_ledger};
 use crate::runtimes::Runtimes;
 use crate::storage::WriteQueue;
@@ -67,9 +68,6 @@ impl<'a> Startup<'a> {
             metrics: self.metrics.clone(),
             admission: admission.clone(),
             references: references.clone(),
-            keys: self.keys.clone(),
-            key_files: self.config.get_key_files(),
-            watermark: watermark.clone(),
         };
         let network = self.start_network(peer_listener, handler)?;
         let Self { config, chain, registry, keys, metrics, handle, api, .. } = &self;
@@ -79,6 +77,8 @@ impl<'a> Startup<'a> {
         let monitor = Monitor::new(registry.clone(), handle.clone(), api.clone(), sender.clone());
         let sync_server = subsystems.start_serving(&store, &sender, references);
         let epochs = subsystems.start_epochs(watermark.clone(), network);
+        subsystems.start_readiness(watermark.clone());
+        subsystems.start_release_switch(&epochs);
         restore_pruned_height(&mut store, &config.history.get_retention(), chain)?;
         subsystems.start_log_readers(&store)?;
         let history = subsystems.start_storage(store, checkpoints, &view, write_receiver)?;
@@ -88,7 +88,9 @@ impl<'a> Startup<'a> {
         let (jobs, verifications) = subsystems.start_executor(executor)?;
 
         // A validator that has an outdated watermark too learns of its epoch before it has any peer.
-        if config.node.role == Role::Validator {
+        // One that has only switched its release has been running, and so has learned of it before.
+        if config.node.role == Role::Validator && Predecessor::find() != Some(Predecessor::Running)
+        {
             epochs.wait_for_proofs().await;
         }
         let setup = NodeSetup {
@@ -156,7 +158,8 @@ impl<'a> Startup<'a> {
             network_key: self.keys.network_key.clone(),
             // The protocol connects to its peers at its first event.
             peer_scope: PeerScope::Empty,
-            protocol_version: PROTOCOL_VERSION,
+            pending_change: None,
+            protocol_version: Release::OWN.protocol_version,
             limits: LANE_LIMITS,
             runtimes: self.runtimes.get_lane_handles(),
         };

@@ -15,6 +15,7 @@ use hinterland_types::{
 use nix::unistd::Uid;
 
 use crate::known_epochs::load_known_epochs;
+use crate::releases::check_data_release;
 use crate::restore::{OpenedStore, Restored};
 use crate::{NodeConfig, NodeError};
 
@@ -50,6 +51,7 @@ impl StoppedNode {
         if Uid::effective().is_root() && owner != 0 {
             return Err(NodeError::ForeignDataDirectory { owner });
         }
+        check_data_release(config)?;
         let (genesis_chain, keys) = config.load_chain_and_keys()?;
         let stored_chain = load_epochs(&config.data_directory, &genesis_chain)?;
         let known_chain = load_known_epochs(config, &genesis_chain)?;

@@ -13,7 +13,8 @@ use hinterland_history::History;
 use hinterland_ledger::LedgerView;
 use hinterland_network::{Network, PeerScope};
 use hinterland_storage::{CheckpointWriter, Scrubber, Store};
-use hinterland_types::{Role, SafetyRecord};
+use hinterland_types::{Height, Role, SafetyRecord};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::NodeError;
@@ -26,8 +27,10 @@ use crate::history_thread::{FinalState, HistoryGuard, HistoryQueue, HistoryThrea
 use crate::inbox::Inbox;
 use crate::indexing::IndexThread;
 use crate::outbound::MessageSender;
+use crate::readiness::{ReadinessSigner, follow_pending_change};
 use crate::recording::run_recorder;
 use crate::reference_relay::{ReceivedReferences, ReferenceRelay};
+use crate::release_switch::ReleaseSwitch;
 use crate::scrubbing::ScrubThread;
 use crate::serving::SyncServer;
 use crate::startup::Startup;
@@ -43,6 +46,7 @@ pub(crate) struct Subsystems<'node, 'scope, 'env> {
     /// Each stops a thread when it is dropped.
     stop_guards: Vec<Box<dyn Any>>,
     tasks: JoinSet<()>,
+    release_checkpoint_height: watch::Sender<Height>,
 }
 
 impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
@@ -52,7 +56,8 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         inbox: Inbox,
         writes: WriteQueue,
     ) -> Self {
-        Self { scope, node, inbox, writes, stop_guards: Vec::new(), tasks: JoinSet::new() }
+        let (stop_guards, tasks, release_checkpoint_height) = Default::default();
+        Self { scope, node, inbox, writes, stop_guards, tasks, release_checkpoint_height }
     }
 
     fn create_stop_signal(&mut self) -> StopSignal {
@@ -96,6 +101,7 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
                 key_files,
                 inbox: self.inbox.clone(),
                 fork_height: None,
+                stored_chain: watch::Sender::new(chain.clone()),
             },
             registry: registry.clone(),
             network,
@@ -104,6 +110,39 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
             watermark_retry_at: Instant::now(),
             key_lookup: Some(KeyLookup::RetryAt(Instant::now())),
         }
+    }
+
+    /// Starts to follow the pending change, and to sign for it.
+    pub fn start_readiness(&mut self, watermark: Arc<EpochWatermark>) {
+        let Startup { config, registry, keys, runtimes, handle, api, .. } = self.node;
+        let (sender, changes) = watch::channel(None);
+        let follow =
+            follow_pending_change(api.clone(), registry.clone(), self.inbox.clone(), sender);
+        let signer = ReadinessSigner {
+            api: api.clone(),
+            registry: registry.clone(),
+            handle: handle.clone(),
+            inbox: self.inbox.clone(),
+            keys: keys.clone(),
+            key_files: config.get_key_files(),
+            watermark,
+            releases: config.get_release_directory(),
+        };
+        self.tasks.spawn_on(follow, runtimes.bulk.handle());
+        self.tasks.spawn_on(signer.run_checks(changes), runtimes.bulk.handle());
+    }
+
+    pub fn start_release_switch(&mut self, epochs: &EpochFollower) {
+        let Startup { config, api, .. } = self.node;
+        let switch = ReleaseSwitch {
+            api: api.clone(),
+            inbox: self.inbox.clone(),
+            releases: config.get_release_directory(),
+            data_directory: config.data_directory.clone(),
+            stored_chain: epochs.current.stored_chain.subscribe(),
+            checkpoint_height: self.release_checkpoint_height.subscribe(),
+        };
+        self.tasks.spawn(switch.follow_releases());
     }
 
     /// Starts what sends stored data to peers.
@@ -188,7 +227,12 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         };
         spawn_thread(self.scope, "history", move || history_thread.run_history(history_receiver))?;
         let (checkpoint_jobs, job_receiver) = mpsc::sync_channel(CHECKPOINT_QUEUE_LENGTH);
-        let checkpointing = CheckpointThread { writer, covered_height, inbox: self.inbox.clone() };
+        let checkpointing = CheckpointThread {
+            writer,
+            covered_height,
+            release_checkpoint_height: self.release_checkpoint_height.clone(),
+            inbox: self.inbox.clone(),
+        };
         spawn_thread(self.scope, "checkpoint", move || checkpointing.run_jobs(job_receiver))?;
         let storage = StorageThread {
             store,

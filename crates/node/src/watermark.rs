@@ -13,7 +13,6 @@ use std::time::Duration;
 use hinterland_consensus::Event;
 use hinterland_storage::{StorageError, VoteMark, Watermark, WatermarkMarker, WatermarkOrigin};
 use hinterland_types::{Chain, Epoch, NodeKeys, Role, SafetyRecord, View};
-use nix::unistd::{AccessFlags, access};
 
 use crate::inbox::Inbox;
 use crate::known_epochs::load_known_epochs;
@@ -175,12 +174,21 @@ impl EpochWatermark {
         self.is_validator && self.lock_state().is_outdated
     }
 
-    /// Returns whether the node would sign in a next epoch.
-    pub fn is_ready_for_epoch(&self) -> bool {
-        !self.is_rolled_back()
-            && !self.has_failed()
-            && !self.is_outdated()
-            && access(&self.path.with_file_name("."), AccessFlags::W_OK).is_ok()
+    /// Returns why the node would not sign in a next epoch, unless it would. Only a write shows a full disk.
+    pub fn check_next_epoch(&self) -> Result<(), String> {
+        if self.is_rolled_back() {
+            return Err(
+                "the validator is rolled back or has no safety record; if it is no member, \
+                        give it new keys, empty its data_directory and run init"
+                    .into(),
+            );
+        }
+        self.update_file();
+        let file = self.lock_file();
+        let content = file.content.clone().unwrap_or_else(|| self.lock_state().content.clone());
+        content
+            .store(&self.path)
+            .map_err(|error| format!("it cannot write epoch_floor_file: {error}"))
     }
 
     pub fn record_persisting(&self, sequence: u64, record: &SafetyRecord) {

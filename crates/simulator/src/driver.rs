@@ -26,7 +26,9 @@ impl Cluster {
     /// Starts a process from whatever the disk of the host holds.
     pub(crate) fn start_process(&mut self, index: usize) {
         let chain = self.load_chain(index).with_min_network_delay(self.min_network_delay_ms);
-        let chain = Arc::new(chain.expect("min_network_delay_ms is in range"));
+        let chain = chain.expect("min_network_delay_ms is in range");
+        let release = self.select_release(index, &chain);
+        let chain = Arc::new(chain.with_own_release(release));
         self.observe_epoch(index, &chain);
         let keys = self.get_keys(&chain, self.hosts[index].id.node);
         let history = self.create_history(self.hosts[index].id.node);
@@ -35,7 +37,8 @@ impl Cluster {
         let restored = restore_executor(&host.disk, &chain, keys.producer_key.clone(), || false);
         let RestoredExecutor { executor, finalized, checkpoint_writer: journal, .. } =
             restored.expect("a stored final block applies").expect("nothing cancels the restore");
-        let published_height = executor.get_view().block().height;
+        let view = executor.get_view();
+        let published_height = view.block().height;
         let setup = NodeSetup {
             chain: chain.clone(),
             node: host.id.node,
@@ -57,6 +60,8 @@ impl Cluster {
         host.process = Some(Process {
             protocol: protocol.expect("the fault applies to the role of the node"),
             chain,
+            release,
+            readiness: Default::default(),
             executor,
             history,
             journal,
@@ -73,6 +78,7 @@ impl Cluster {
         host.undisturbed_since = now;
         self.checker.record_start(host.id.node, published_height);
         self.schedule_input(now, index, Input::Event(Event::Tick));
+        self.follow_pending_change(index, &view);
         self.schedule_input(now + IDLE_POLL_INTERVAL, index, Input::PollHistory);
         if self.config.retention_blocks.is_some() && self.hosts[index].id.node.role == Role::Archive
         {
@@ -104,6 +110,7 @@ impl Cluster {
                 let event = publication.create_event();
                 self.checker.check_final_block(host, &publication.finalized)?;
                 self.record_feed_block(&publication);
+                self.follow_pending_change(index, &publication.view);
                 let host = &mut self.hosts[index];
                 if let Some(checkpoint) = checkpoint {
                     host.disk.append_record(Record::Checkpoint(checkpoint));
@@ -138,6 +145,13 @@ impl Cluster {
             Input::InstallRestore => {
                 let id = host.id;
                 self.install_restore(id);
+                self.restore_process(id);
+                None
+            }
+            Input::CheckReadiness => self.check_readiness(index),
+            Input::SwitchRelease => {
+                let id = host.id;
+                self.kill_process(id);
                 self.restore_process(id);
                 None
             }

@@ -30,15 +30,24 @@ impl Cluster {
         Chain::clone(&self.checker.chain)
     }
 
-    /// Offers every producer a change that removes `removals`, and adds or rekeys `updates`.
+    /// Offers every producer a change that removes `removals`, and adds or rekeys `updates`. It names
+    /// those that are stopped as absent, if it may.
     pub fn submit_node_change(&mut self, epoch: Epoch, removals: &[NodeId], updates: &[NodeId]) {
         self.trace_disruption(format_args!("end epoch {epoch}: -{removals:?} +{updates:?}"));
         let create_update = |&node| {
             let keys = derive_keys(node, epoch.next()).public_keys();
             NodeUpdate { node, address: String::new(), api_url: String::new(), keys }
         };
+        let is_stopped =
+            |&&node: &&NodeId| !self.hosts[self.find_host(node.into())].is_responsive();
+        let absent_nodes = Vec::from_iter(updates.iter().filter(is_stopped).copied());
         let updates = updates.iter().map(create_update).collect();
-        let change = NodeChange { epoch, removals: removals.into(), updates };
+        let mut change =
+            NodeChange { absent_nodes, ..NodeChange::new(epoch, removals.into(), updates) };
+        if !change.absent_nodes.is_empty() && self.checker.chain.check_node_change(&change).is_err()
+        {
+            change.absent_nodes.clear();
+        }
         self.submit_action(AdminAction::ChangeNodes(change), 20);
     }
 
@@ -98,6 +107,7 @@ impl Cluster {
         let proof = chain.start_proof().expect("an epoch ended");
         self.hosts[index].disk.append_record(Record::Epoch(proof.clone()));
         self.sync_disk(index, None);
+        self.schedule_release_switch(index);
         let updates = proof.as_node_change().map_or(&[][..], |proof| &proof.change.updates);
         if updates.iter().any(|update| update.node == node) {
             let event = Event::KeysLoaded(Box::new(self.get_keys(chain, node)));

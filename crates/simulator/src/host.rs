@@ -10,10 +10,11 @@ use hinterland_consensus::{
 };
 use hinterland_history::History;
 use hinterland_types::testing::FIXTURE_GENESIS_TIME;
-use hinterland_types::{BlockId, Chain, Height, NodeId, Timestamp};
+use hinterland_types::{BlockId, Chain, Height, NodeId, Release, Timestamp};
 
 use crate::checker::MAX_BLOCK_TIME;
 use crate::disk::Disk;
+use crate::readiness::Readiness;
 use crate::snapshots::{Checkpoint, Journal};
 
 /// Names a machine. A [`NodeId`] converts to the machine that is not the twin.
@@ -52,6 +53,9 @@ pub enum Input {
     },
     /// The operator gives the node the certificate of the latest restore, and restarts it.
     InstallRestore,
+    CheckReadiness,
+    /// The staged binary replaces the process.
+    SwitchRelease,
     PollHistory,
     /// An archive has checked its blocks, and states their height.
     Scrub,
@@ -61,6 +65,8 @@ pub struct Process {
     pub protocol: Box<dyn Protocol>,
     /// Shares the list of the epochs that the protocol has entered.
     pub chain: Arc<Chain>,
+    pub release: Release,
+    pub readiness: Readiness,
     pub executor: Executor,
     pub history: History,
     pub journal: Journal,
@@ -102,6 +108,7 @@ pub struct Host {
     pub is_rolled_back: bool,
     /// Whether the node's epochs lack the latest restore.
     pub lacks_restore: bool,
+    pub has_staged_releases: bool,
 }
 
 /// The largest clock error with which a node counts as available.
@@ -123,6 +130,7 @@ impl Host {
             has_record_since: Duration::ZERO,
             is_rolled_back: false,
             lacks_restore: false,
+            has_staged_releases: true,
         }
     }
 
@@ -140,11 +148,16 @@ impl Host {
         self.process.as_ref().is_some_and(|process| process.backlog.is_none())
     }
 
-    /// Returns since when the node has been honest and responsive, with a correct clock and the latest restore.
+    /// Returns since when the node has been honest and responsive, with a correct clock, the latest restore
+    /// and its epoch's release.
     pub fn get_available_since(&self) -> Option<Duration> {
         let is_slow = matches!(self.fault, Some(Fault::Slow(delay)) if delay > MAX_BLOCK_TIME);
         (self.is_honest
             && !self.lacks_restore
+            && self
+                .process
+                .as_ref()
+                .is_none_or(|process| process.chain.find_other_release().is_none())
             && !is_slow
             && self.has_correct_clock()
             && self.is_responsive())

@@ -17,6 +17,7 @@ mod host;
 mod link;
 mod network;
 mod queue;
+mod readiness;
 mod restores;
 mod schedule;
 mod scheme;

@@ -315,6 +315,9 @@ impl Cluster {
     }
 
     fn open_connection(&mut self, first: usize, second: usize) -> Result<(), Violation> {
+        if self.exchange_proofs(first, second) {
+            return Ok(());
+        }
         let ends = [(first, second), (second, first)];
         for (host, peer) in ends {
             self.close_endpoint(host, peer)?;

@@ -414,9 +414,15 @@ impl Schedule {
     }
 
     /// Replaces or rekeys random nodes. The number of validators, and so f, stays. Two changes of
-    /// one epoch may compete.
+    /// one epoch may compete. One change in four is a release instead.
     fn submit_random_change(&mut self) {
         let chain = self.cluster.get_current_epoch();
+        if self.random.random_range(0..4) == 0 {
+            let validators = chain.iter_node_ids(Role::Validator);
+            let absent_count = self.random.random_range(0..=chain.fault_threshold());
+            let absent_nodes = Vec::from_iter(validators.take(absent_count));
+            return self.cluster.submit_release(chain.epoch(), &absent_nodes);
+        }
         let mut removals = Vec::new();
         let mut updates = Vec::new();
         for role in [Role::Leader, Role::Producer, Role::Validator] {

@@ -401,19 +401,21 @@ fn child_of_the_last_block_of_an_epoch_is_not_certified_in_that_epoch() -> TestR
     let keys = fixture.node_keys[&validator(3)].public_keys();
     let update =
         NodeUpdate { node: validator(3), address: "new:1".into(), api_url: String::new(), keys };
-    let change = NodeChange { epoch: Epoch(0), removals: Vec::new(), updates: vec![update] };
-    let transaction = fixture.sign_transaction(AdminAction::ChangeNodes(change), Slot(3));
-    let batch = Arc::new(Batch::from_transaction(transaction, Slot(20)).unwrap());
+    let change = NodeChange::new(Epoch(0), Vec::new(), vec![update]);
+    let [schedule, activation] = fixture.create_change_batches(&change, Slot(1), &[]);
     let mut ledger = Ledger::new(fixture.chain.clone(), Arc::new(MemoryIndex::default()));
+    let parent =
+        build_child(&adversary.cluster, &mut ledger, (genesis_qc.block(), Slot(1), 0), &[schedule]);
+    let parent_qc = adversary.propose_block(1, &parent, &genesis_qc, &[1, 2])?.unwrap();
     let x =
-        build_child(&adversary.cluster, &mut ledger, (genesis_qc.block(), Slot(2), 0), &[batch]);
-    let x_qc = adversary.propose_block(1, &x, &genesis_qc, &[1, 2])?.unwrap();
-    let commit_qc = adversary.propose_block(2, &x, &x_qc, &[1, 2])?.unwrap();
+        build_child(&adversary.cluster, &mut ledger, (parent.to_ref(), Slot(2), 0), &[activation]);
+    let x_qc = adversary.propose_block(2, &x, &parent_qc, &[1, 2])?.unwrap();
+    let commit_qc = adversary.propose_block(3, &x, &x_qc, &[1, 2])?.unwrap();
 
     let proof = Arc::new(EpochProof::for_block(&x, &commit_qc).unwrap());
     ledger.set_chain(adversary.cluster.chain().with_epochs(&[proof]).unwrap().into());
     let child = build_child(&adversary.cluster, &mut ledger, (x.to_ref(), Slot(3), 0), &[]);
-    for (round, epoch) in [(3, Epoch(1)), (4, Epoch(0))] {
+    for (round, epoch) in [(4, Epoch(1)), (5, Epoch(0))] {
         let header = BlockHeader { epoch, ..child.header().clone() };
         let child = adversary.cluster.fixture().sign_block(header, Vec::new());
         assert_eq!(adversary.propose_block(round, &child, &x_qc, &[1, 2])?, None);

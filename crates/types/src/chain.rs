@@ -13,8 +13,9 @@ use crate::epoch::EpochState;
 use crate::genesis_validation::check_network_delay;
 use crate::{
     BlockId, BlockRef, ChainId, Directory, Epoch, Genesis, GenesisError, GenesisNode, Hash, Height,
-    NodeId, NodeSet, Parameters, PublicKey, Role, Settings, Signable, Signature, SignatureClaim,
-    SignatureScheme, SignatureShare, SigningKey, Slot, StandardScheme, ValidatorIndex, VotingKey,
+    NodeId, NodeSet, Parameters, PublicKey, Release, Role, Settings, Signable, Signature,
+    SignatureClaim, SignatureScheme, SignatureShare, SigningKey, Slot, StandardScheme,
+    ValidatorIndex, VotingKey,
 };
 
 #[derive(Clone)]
@@ -23,6 +24,7 @@ pub struct Chain {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) parameters: Arc<Parameters>,
     pub(crate) min_network_delay_ms: u64,
+    pub(crate) own_release: Release,
     pub(crate) trust_file: Option<Arc<Path>>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) current: Arc<EpochState>,
@@ -70,6 +72,7 @@ impl Chain {
             nodes: NodeSet::for_genesis(&genesis),
             scheme: scheme.into(),
             start_block: get_genesis_block(id),
+            release: None,
             start_proof: None,
         });
         let epochs = Arc::from([current.clone()]);
@@ -79,6 +82,7 @@ impl Chain {
             genesis: Arc::new(genesis),
             parameters,
             min_network_delay_ms: 0,
+            own_release: Release::OWN,
             trust_file: None,
             directory,
             current,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use crate::{
     BlockRef, Chain, Epoch, EpochProof, FinalityProof, GenesisError, Height, NodeChange,
-    NodeChangeError, NodeId, NodePublicKeys, NodeSet, NodeUpdate, ProofError, Restore,
-    SignatureScheme,
+    NodeChangeError, NodeId, NodePublicKeys, NodeSet, NodeUpdate, ProofError, Release, Restore,
+    RulesVersion, SignatureScheme,
 };
 
 /// What is constant within one epoch.
@@ -16,6 +16,7 @@ pub(crate) struct EpochState {
     pub nodes: NodeSet,
     pub scheme: Arc<dyn SignatureScheme>,
     pub start_block: BlockRef,
+    pub release: Option<Release>,
     /// `None` for epoch 0.
     pub start_proof: Option<Arc<EpochProof>>,
 }
@@ -39,6 +40,21 @@ impl Chain {
     /// The proof that ended the previous epoch.
     pub fn start_proof(&self) -> Option<&Arc<EpochProof>> {
         self.current.start_proof.as_ref()
+    }
+
+    /// The release that the latest change with one has activated.
+    pub fn release(&self) -> Option<Release> {
+        self.current.release
+    }
+
+    /// Returns the release of this epoch, if that is not the release of this binary.
+    pub fn find_other_release(&self) -> Option<Release> {
+        self.release().filter(|&release| release != self.own_release)
+    }
+
+    /// Returns this chain as a binary of `own_release` sees it, for simulations.
+    pub fn with_own_release(self, own_release: Release) -> Self {
+        Self { own_release, ..self }
     }
 
     /// Returns the chain in `epoch`, unless that is abandoned or later than the epoch of `self`.
@@ -151,6 +167,22 @@ impl Chain {
         self.nodes().apply_change(self.genesis(), self.scheme(), change)
     }
 
+    /// Checks every rule for a `change` that is to become pending.
+    pub fn check_node_change(&self, change: &NodeChange) -> Result<(), NodeChangeError> {
+        self.apply_node_change(change)?;
+        self.check_retired_keys(change)?;
+        let rules_version =
+            self.release().map_or(RulesVersion::WITHOUT_RELEASE as u32, |own| own.rules_version);
+        if let Some(release) = change.release.filter(|next| next.rules_version < rules_version) {
+            return Err(NodeChangeError::EarlierRules { release, rules_version });
+        }
+        let mut present_nodes = change.list_next_nodes(self);
+        if let Some(&node) = change.absent_nodes.iter().find(|node| !present_nodes.remove(node)) {
+            return Err(NodeChangeError::InvalidAbsentNode { node });
+        }
+        change.check_ready_nodes(self, &present_nodes).map_err(NodeChangeError::TooManyAbsentNodes)
+    }
+
     /// Checks that `change` sets no key that only earlier epochs list, which its node may have erased, and
     /// none of another node, whose name its data directory and the genesis file are bound to.
     pub fn check_retired_keys(&self, change: &NodeChange) -> Result<(), NodeChangeError> {
@@ -261,12 +293,17 @@ impl Chain {
         start_block: BlockRef,
     ) -> Result<EpochState, NodeChangeError> {
         let (mut nodes, mut scheme) = (self.nodes().clone(), self.current.scheme.clone());
+        // A restore continues under the release of its start block, which undoes one that has no block.
+        let start_state =
+            self.list_states().iter().rfind(|s| s.start_block.height < start_block.height);
+        let mut release = start_state.and_then(|state| state.release);
         if let Some(proof) = proof.as_node_change() {
+            release = proof.change.release.or(release);
             nodes = self.apply_node_change(&proof.change)?;
             let next_scheme = scheme.with_voting_keys(&nodes.list_voting_keys());
             scheme = next_scheme.ok_or(GenesisError::MalformedVotingKey)?.into();
         }
         let (epoch, start_proof) = (proof.get_next_epoch(), Some(proof.clone()));
-        Ok(EpochState { epoch, nodes, scheme, start_block, start_proof })
+        Ok(EpochState { epoch, nodes, scheme, start_block, release, start_proof })
     }
 }

@@ -75,7 +75,11 @@ impl NodeChangeProof {
 pub(crate) fn find_node_change(block: &Block) -> Option<&NodeChange> {
     let digest = block.header().node_change?;
     iter_transactions(block.batches()).find_map(|transaction| match &transaction.action {
-        AdminAction::ChangeNodes(change) if change.compute_digest() == digest => Some(change),
+        AdminAction::ChangeNodes(change) | AdminAction::ActivateChange { change, .. }
+            if change.compute_digest() == digest =>
+        {
+            Some(change)
+        }
         _ => None,
     })
 }

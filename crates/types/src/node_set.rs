@@ -1,6 +1,7 @@
 //! The nodes of one epoch, and the change that leads to those of the next.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -9,8 +10,8 @@ use crate::genesis_validation::{
     check_node_counts, reject_small_order_node_keys, verify_possession,
 };
 use crate::{
-    Epoch, Genesis, GenesisError, GenesisNode, Hash, NodeId, NodePublicKeys, Role, SignatureScheme,
-    VotingPublicKey,
+    Epoch, Genesis, GenesisError, GenesisNode, Hash, NodeId, NodePublicKeys, Release, Role,
+    SignatureScheme, VotingPublicKey,
 };
 
 /// Bounds the size of an epoch proof, and the proofs of possession that one block verifies.
@@ -18,6 +19,8 @@ pub const MAX_CHANGED_NODE_COUNT: usize = 100;
 /// The greatest index of a node that joins. It bounds the bitmap of a certificate.
 pub const MAX_INDEX_IN_ROLE: u16 = 9_999;
 const MAX_ADDRESS_LENGTH: usize = 255;
+/// Starts the binary form of a change with `release` or `absent_nodes`. Any other starts with its epoch.
+const EXTENSION_TAG: Epoch = Epoch(u32::MAX - 1);
 
 /// Returns the number f of faulty validators that `validator_count` validators tolerate.
 pub fn compute_fault_threshold(validator_count: usize) -> usize {
@@ -36,7 +39,7 @@ pub struct NodeUpdate {
 }
 
 /// The difference between the nodes of `epoch` and those of the next epoch.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct NodeChange {
@@ -44,9 +47,56 @@ pub struct NodeChange {
     pub epoch: Epoch,
     pub removals: Vec<NodeId>,
     pub updates: Vec<NodeUpdate>,
+    /// The release that every node runs from the next epoch. Such a change has no removals or updates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<Release>,
+    /// The nodes of the next epoch for whose readiness the change does not wait.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent_nodes: Vec<NodeId>,
+}
+
+impl BorshSerialize for NodeChange {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.needs_extension_tag() {
+            BorshSerialize::serialize(&(EXTENSION_TAG, self.release, &self.absent_nodes), writer)?;
+        }
+        BorshSerialize::serialize(&(self.epoch, &self.removals, &self.updates), writer)
+    }
+}
+
+impl BorshDeserialize for NodeChange {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let first = Epoch::deserialize_reader(reader)?;
+        let has_tag = first == EXTENSION_TAG;
+        let (release, absent_nodes, epoch) = if has_tag {
+            BorshDeserialize::deserialize_reader(reader)?
+        } else {
+            (None, Vec::new(), first)
+        };
+        let (removals, updates) = BorshDeserialize::deserialize_reader(reader)?;
+        let change = Self { epoch, removals, updates, release, absent_nodes };
+        if has_tag != change.needs_extension_tag() {
+            let message = "a change has the extension tag, but no release or absent_nodes";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(change)
+    }
 }
 
 impl NodeChange {
+    pub fn new(epoch: Epoch, removals: Vec<NodeId>, updates: Vec<NodeUpdate>) -> Self {
+        Self { epoch, removals, updates, ..Self::default() }
+    }
+
+    /// Returns whether the change has a field that rules before version 4 lack.
+    pub fn has_extension(&self) -> bool {
+        self.release.is_some() || !self.absent_nodes.is_empty()
+    }
+
+    fn needs_extension_tag(&self) -> bool {
+        self.has_extension() || self.epoch == EXTENSION_TAG
+    }
+
     /// Returns the value of `node_change` in the header of the block that applies the change.
     pub fn compute_digest(&self) -> Hash {
         Hash::of_value("hinterland/node-change", self)
@@ -71,6 +121,14 @@ pub enum NodeChangeError {
     RetiredKey { node: NodeId, epoch: Epoch },
     #[error("a key of {node} belongs to {owner}; generate new keys")]
     ForeignKey { node: NodeId, owner: NodeId },
+    #[error("a change with a release has no removals or updates")]
+    MixedRelease,
+    #[error("release {release} has an earlier rules version than the chain's {rules_version}")]
+    EarlierRules { release: Release, rules_version: u32 },
+    #[error("absent_nodes names {node}, which is repeated or not in the next epoch")]
+    InvalidAbsentNode { node: NodeId },
+    #[error("absent_nodes names too many nodes: {0}")]
+    TooManyAbsentNodes(crate::ReadinessError),
     #[error(transparent)]
     InvalidNodes(#[from] GenesisError),
 }
@@ -152,6 +210,9 @@ impl NodeSet {
 
 fn check_change_structure(change: &NodeChange) -> Result<(), NodeChangeError> {
     let node_count = change.removals.len() + change.updates.len();
+    if change.release.is_some() {
+        return if node_count == 0 { Ok(()) } else { Err(NodeChangeError::MixedRelease) };
+    }
     if !(1..=MAX_CHANGED_NODE_COUNT).contains(&node_count) {
         return Err(NodeChangeError::WrongNodeCount { node_count });
     }

@@ -19,20 +19,28 @@ pub enum RulesVersion {
     V3 = 3,
     #[display("4")]
     V4 = 4,
+    #[cfg(feature = "next-release")]
+    #[display("5")]
+    V5 = 5,
 }
 
 impl RulesVersion {
-    /// The version of every block that a producer builds.
+    /// The version of the blocks that producers build until the chain activates a [`crate::Release`].
+    pub const WITHOUT_RELEASE: Self = Self::V4;
+    /// The version of this binary's release.
+    #[cfg(not(feature = "next-release"))]
     pub const LATEST: Self = Self::V4;
+    #[cfg(feature = "next-release")]
+    pub const LATEST: Self = Self::V5;
 
-    /// Returns the version after this one, unless this is the latest.
+    /// Returns `None` for a version that this binary does not have.
+    pub fn from_number(number: u32) -> Option<Self> {
+        Self::try_from_slice(&[u8::try_from(number).ok()?]).ok()
+    }
+
+    /// Returns the version after this one, unless only a release can start that.
     pub fn get_next(self) -> Option<Self> {
-        match self {
-            Self::V1 => Some(Self::V2),
-            Self::V2 => Some(Self::V3),
-            Self::V3 => Some(Self::V4),
-            Self::V4 => None,
-        }
+        Self::from_number(self as u32 + 1).filter(|&next| next <= Self::WITHOUT_RELEASE)
     }
 
     /// The features of a released version never change, because its stored blocks must keep their
@@ -58,16 +66,17 @@ impl RulesVersion {
             has_day_heads: from_v4,
             has_lost_blocks: from_v4,
             has_clearing: from_v4,
+            has_pending_changes: from_v4,
             min_quota_pool_units: match self {
                 Self::V1 => None,
                 Self::V2 => Some(750_000),
-                Self::V3 | Self::V4 => Some(500_000),
+                _ => Some(500_000),
             },
             reference_matching: match self {
                 Self::V1 => ReferenceMatching::Identical,
                 Self::V2 => ReferenceMatching::CanonicalForm,
                 Self::V3 => ReferenceMatching::LookAlike,
-                Self::V4 => ReferenceMatching::NormalizedAscii,
+                _ => ReferenceMatching::NormalizedAscii,
             },
         }
     }
@@ -111,6 +120,8 @@ pub struct Rules {
     pub has_lost_blocks: bool,
     /// The state has a book per participant and the settlement cycles, and blocks hold clearing actions.
     pub has_clearing: bool,
+    /// A change of the nodes ends the epoch only once its nodes are ready, and can name a release.
+    pub has_pending_changes: bool,
     /// The least size of the common pool of pending confirmations. `None` leaves `pending_quota` as
     /// the only limit.
     pub min_quota_pool_units: Option<u64>,

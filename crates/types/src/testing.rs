@@ -178,6 +178,43 @@ impl Fixture {
         signed
     }
 
+    /// Signs for each node of the next epoch that has its keys in `node_keys` or `new_keys`.
+    pub fn sign_readiness(
+        &self,
+        change: &NodeChange,
+        slot: Slot,
+        new_keys: &[NodeKeys],
+    ) -> Vec<crate::ReadinessSignature> {
+        let (chain, digest) = (&self.chain, change.compute_digest());
+        let sign = |node| {
+            let expected = change.find_next_keys(chain, node)?;
+            let keys = self
+                .node_keys
+                .get(&node)
+                .into_iter()
+                .chain(new_keys)
+                .find(|keys| keys.matches(expected))?;
+            Some(crate::ReadinessSignature::sign(chain, &keys.network_key, digest, node, slot))
+        };
+        change.list_next_nodes(chain).into_iter().filter_map(sign).collect()
+    }
+
+    /// Returns the batches that make `change` pending in the block of `slot`, and activate it in the next slot.
+    pub fn create_change_batches(
+        &self,
+        change: &NodeChange,
+        slot: Slot,
+        new_keys: &[NodeKeys],
+    ) -> [Arc<Batch>; 2] {
+        let signatures = self.sign_readiness(change, slot, new_keys);
+        let activation = AdminAction::ActivateChange { change: change.clone(), signatures };
+        [AdminAction::ChangeNodes(change.clone()), activation].map(|action| {
+            let batch =
+                Batch::from_transaction(self.sign_transaction(action, slot), Slot(slot.0 + 20));
+            Arc::new(batch.expect("the transaction is signed"))
+        })
+    }
+
     /// Returns a write set with `outcomes`, and without expiries or transactions.
     pub fn create_results(&self, outcomes: Vec<Outcome>) -> BlockResults {
         BlockResults {
@@ -239,7 +276,7 @@ impl Fixture {
     /// execute that block.
     pub fn change_nodes(&self, removals: Vec<NodeId>, updates: Vec<NodeUpdate>) -> Self {
         let (epoch, parent) = (self.chain.epoch(), self.chain.start_block());
-        let change = NodeChange { epoch, removals, updates };
+        let change = NodeChange::new(epoch, removals, updates);
         let finality_proof = self.prove_header(BlockHeader {
             epoch,
             height: parent.height.next(),

@@ -12,11 +12,11 @@ use crate::genesis_validation::{
 };
 use crate::payment::check_payment_amount;
 use crate::{
-    Amount, Chain, ChainId, Currency, DateTime, DeliveryDay, Directory, GateExtension,
+    Amount, Chain, ChainId, Currency, DateTime, DeliveryDay, Directory, Epoch, GateExtension,
     GenesisError, Hash, Height, LostBlocks, MAX_ACTION_BYTES, MAX_CREDIT_LIMIT, MAX_OPERATOR_COUNT,
     MAX_ROW_COUNT, Name, NodeChange, Nonce, PaymentDirection, PaymentReference, PaymentRow, Price,
-    PublicKey, Quantity, ResultLocation, RiskPrice, Signable, Signature, SignatureClaim,
-    SigningKey, Timestamp, Trade, TransferRow,
+    PublicKey, Quantity, ReadinessSignature, ResultLocation, RiskPrice, Signable, Signature,
+    SignatureClaim, SigningKey, Timestamp, Trade, TransferRow,
 };
 
 /// How far `expires_at` of a participant's transaction may be after the block that executes it.
@@ -78,7 +78,7 @@ pub enum AdminAction {
         participant: Name,
         agent: Name,
     },
-    /// Ends the epoch. Its checks cost time, so they follow those of the signatures.
+    /// Becomes the pending change. Its checks cost time, so they follow those of the signatures.
     ChangeNodes(NodeChange),
     AddOperator {
         operator: Name,
@@ -174,6 +174,16 @@ pub enum AdminAction {
         confirmed_by: Option<Name>,
         trades: Vec<Trade>,
     },
+    /// Ends the epoch with the pending change. It needs no operator's signature.
+    ActivateChange {
+        change: NodeChange,
+        signatures: Vec<ReadinessSignature>,
+    },
+    /// Discards the pending change.
+    CancelChange {
+        /// The epoch that the change would end.
+        epoch: Epoch,
+    },
 }
 
 /// Who signs an action.
@@ -220,6 +230,8 @@ impl AdminAction {
                     | Self::ChangeNodes(_)
                     | Self::RevealReferences { .. }
                     | Self::DeclareLostBlocks(_)
+                    | Self::ActivateChange { .. }
+                    | Self::CancelChange { .. }
             )
     }
 
@@ -479,8 +491,11 @@ impl SignedTransaction {
             return Err(TransactionError::MissingCosigner { cosigner });
         }
         let threshold = directory.get_threshold(authority);
-        let is_exempt =
-            count == 0 && matches!(transaction.action, AdminAction::RevealReferences { .. });
+        let is_exempt = count == 0
+            && matches!(
+                transaction.action,
+                AdminAction::RevealReferences { .. } | AdminAction::ActivateChange { .. }
+            );
         if count < threshold && !is_exempt {
             return Err(TransactionError::TooFewSignatures { count, threshold });
         }
@@ -530,7 +545,8 @@ pub enum TransactionOutcome {
     TooLate,
     /// The participant has never authorised the agent.
     UnknownAgent,
-    /// The change is for another epoch, or the resulting nodes break a rule of the genesis file.
+    /// The change is for another epoch, the resulting nodes break a rule of the genesis file, or the
+    /// change to activate or cancel is not pending.
     InvalidNodeChange,
     /// The name to remove is not that of an operator, or not that of an auditor.
     UnknownMember,

@@ -82,7 +82,7 @@ _encode_node_keys = create_struct_encoder(
     producer_key=create_option_encoder(encode_key),
     leader_key=create_option_encoder(encode_key),
 )
-encode_node_change = create_struct_encoder(
+_encode_node_difference = create_struct_encoder(
     epoch=encode_u32,
     removals=create_list_encoder(_encode_node_id),
     updates=create_list_encoder(
@@ -91,6 +91,20 @@ encode_node_change = create_struct_encoder(
         )
     ),
 )
+_encode_change_extension = create_struct_encoder(
+    release=create_option_encoder(create_struct_encoder(rules_version=encode_u32, protocol_version=encode_u32)),
+    absent_nodes=create_list_encoder(_encode_node_id),
+)
+_EXTENSION_TAG = 2**32 - 2
+
+
+def encode_node_change(value: Json) -> bytes:
+    """A tag and the extension precede the other fields if the change has a release or absent nodes."""
+    fields = dict(require_type(value, dict))
+    extension = {"release": fields.pop("release", None), "absent_nodes": fields.pop("absent_nodes", [])}
+    prefix = encode_u32(_EXTENSION_TAG) + _encode_change_extension(extension)
+    has_tag = extension != {"release": None, "absent_nodes": []} or fields.get("epoch") == _EXTENSION_TAG
+    return (prefix if has_tag else b"") + _encode_node_difference(fields)
 
 
 def _validate_unencoded_string(value: Json) -> bytes:

@@ -2,8 +2,8 @@
 
 use axum::Json;
 use axum::extract::State;
-use hinterland_api_types::{EpochsResponse, MAX_EPOCH_PROOFS_PER_RESPONSE};
-use hinterland_types::{Epoch, Height};
+use hinterland_api_types::{ChangeResponse, EpochsResponse, MAX_EPOCH_PROOFS_PER_RESPONSE};
+use hinterland_types::{Epoch, Height, Release};
 use serde::Deserialize;
 
 use super::SharedState;
@@ -48,4 +48,11 @@ pub async fn list_epochs(
         epoch,
         epoch_proofs: proofs.take(MAX_EPOCH_PROOFS_PER_RESPONSE).collect(),
     })
+}
+
+/// Returns the node's release, the pending change, and whether the node is ready for it.
+#[utoipa::path(get, path = "/v1/change", responses((status = 200, body = ChangeResponse)))]
+pub async fn get_change(State(state): SharedState) -> Json<ChangeResponse> {
+    let epoch = state.epochs.get_chain().epoch();
+    Json(ChangeResponse { epoch, release: Release::OWN, readiness: state.node.get_readiness() })
 }

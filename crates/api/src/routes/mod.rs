@@ -48,6 +48,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(public::get_block))
         .routes(routes!(block_ranges::list_block_ranges))
         .routes(routes!(epochs::list_epochs))
+        .routes(routes!(epochs::get_change))
         .routes(routes!(public::list_timings))
         .routes(routes!(evidence::list_evidence))
         .routes(routes!(accounts::list_accounts))

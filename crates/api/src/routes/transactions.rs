@@ -8,8 +8,8 @@ use hinterland_api_types::{ClearingResponse, DirectoryResponse, ErrorCode, Trans
 use hinterland_ledger::{InvalidBlock, LedgerView};
 use hinterland_types::{
     AdminAction, Authority, Batch, BatchError, Height, MAX_BATCH_LIFETIME, MAX_EXAMINED_SIGNATURES,
-    Name, NodeChangeError, PublicKey, ResultLocation, Role, SignedTransaction, Slot, Timestamp,
-    Transaction, TransactionError, TransactionId, TransactionOutcome,
+    Name, PublicKey, ResultLocation, SignedTransaction, Slot, Timestamp, Transaction,
+    TransactionError, TransactionId, TransactionOutcome,
 };
 
 use super::SharedState;
@@ -58,7 +58,7 @@ pub async fn submit_transaction(
         let batch = batch.map_err(BatchError::from)?;
         batch.verify(&state.chain, view.directory())?;
         admit_transaction(transaction).await?;
-        check_action(&state, &view, &transaction.action).await?;
+        check_action(&view, &transaction.action)?;
         if !query.allow_similar_reference {
             check_similar_payment(&view, &transaction.action)?;
         }
@@ -137,36 +137,15 @@ fn find_location(
     Ok(location)
 }
 
-/// Refuses an action that the next block may not hold, or that would stall the chain.
-async fn check_action(
-    state: &ServerState,
-    view: &LedgerView,
-    action: &AdminAction,
-) -> ApiResult<()> {
+/// Refuses an action that the next block may not hold.
+fn check_action(view: &LedgerView, action: &AdminAction) -> ApiResult<()> {
     view.check_action(action).map_err(|error| match error {
         InvalidBlock::UnrevealedReference { .. } => {
             let message = format_args!("{error}, which any running node with that block does");
             ApiError::new(ErrorCode::StorageUnavailable, message)
         }
         error => ApiError::new(ErrorCode::InvalidTransaction, error),
-    })?;
-    let AdminAction::ChangeNodes(change) = action else { return Ok(()) };
-    let chain = state.epochs.get_chain();
-    // The change could become valid before it executes, and its nodes would be unchecked.
-    if change.epoch > chain.epoch() {
-        let error = NodeChangeError::WrongEpoch { epoch: change.epoch, expected: chain.epoch() };
-        return Err(ApiError::new(ErrorCode::InvalidTransaction, error));
-    }
-    // The ledger gives an invalid change its outcome.
-    if state.get_status().name.role == Role::Producer
-        && let Ok(nodes) = chain.apply_node_change(change)
-    {
-        let chain =
-            chain.adopt_network_delay(view.directory().settings()).unwrap_or((*chain).clone());
-        let readiness = state.node.check_readiness(chain, nodes).await;
-        readiness.map_err(|cause| ApiError::new(ErrorCode::Stalled, cause))?;
-    }
-    Ok(())
+    })
 }
 
 /// Refuses a payment that is probably an earlier one with a mistyped reference.

@@ -45,9 +45,9 @@ async fn panic_in_a_read_is_answered_and_the_server_continues() {
 async fn node_is_not_ready_until_the_new_epoch_has_a_final_block() {
     let mut server = TestServer::start().await;
     let removals = vec![NodeId::new(Role::Leader, 1)];
-    let change = NodeChange { epoch: Epoch(0), removals, updates: Vec::new() };
-    let signed = server.fixture.sign_transaction(AdminAction::ChangeNodes(change), Slot(1));
-    let block = server.finalize_block(&[Batch::from_transaction(signed, Slot(1)).unwrap().into()]);
+    let change = NodeChange::new(Epoch(0), removals, Vec::new());
+    let batches = server.fixture.create_change_batches(&change, Slot(1), &[]);
+    let [_, block] = batches.map(|batch| server.finalize_block(&[batch]));
     let certificate = server.fixture.prove_finality(&block).certificate;
     let proof = EpochProof::for_block(&block, &certificate).unwrap();
     let chain = server.fixture.chain.with_epoch(&proof.into()).unwrap().into();

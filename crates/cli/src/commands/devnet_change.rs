@@ -21,12 +21,15 @@ pub struct Args {
     /// Removes nodes. Their processes keep running
     #[arg(long = "remove", value_name = "NODE", num_args = 1.., group = "change")]
     removals: Vec<NodeId>,
-    /// Gives nodes new keys
+    /// Gives nodes new keys. The change waits for those that run
     #[arg(long = "rekey", value_name = "NODE", num_args = 1.., group = "change")]
     rekeyings: Vec<NodeId>,
+    /// Does not wait for these added or rekeyed nodes
+    #[arg(long = "absent", value_name = "NODE", num_args = 1..)]
+    absent_nodes: Vec<NodeId>,
 }
 
-pub fn run(Args { dir, additions, removals, rekeyings }: Args) -> Result<()> {
+pub fn run(Args { dir, additions, removals, rekeyings, mut absent_nodes }: Args) -> Result<()> {
     let mut devnet = Devnet::open(&dir)?;
     let executable = std::env::current_exe()?;
     let mut updates = Vec::new();
@@ -35,11 +38,15 @@ pub fn run(Args { dir, additions, removals, rekeyings }: Args) -> Result<()> {
     }
     for node in rekeyings {
         updates.push(devnet.prepare_rekeying(node)?);
+        if !absent_nodes.contains(&node) && !devnet.is_running(node)? {
+            absent_nodes.push(node);
+        }
     }
     let chain = devnet.chain();
     let reader =
         ChainReader::new(chain.clone(), Credentials::Anonymous, &ClientOptions::default())?;
     tokio::runtime::Runtime::new()?.block_on(fetch_latest_epoch(&reader));
-    let change = NodeChange { epoch: reader.chain().epoch(), removals, updates };
+    let change =
+        NodeChange { absent_nodes, ..NodeChange::new(reader.chain().epoch(), removals, updates) };
     apply_on_devnet(&devnet, AdminAction::ChangeNodes(change), PaymentOptions::default())
 }

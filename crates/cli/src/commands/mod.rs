@@ -29,6 +29,7 @@ pub mod submit;
 pub mod token;
 pub mod transaction;
 pub mod trust;
+pub mod upgrade;
 pub mod verify;
 pub mod withdraw;
 

@@ -2,9 +2,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use hinterland_node::{Fault, NodeConfig, run_node, schedule_exit, start_logging};
+use hinterland_node::{Fault, NodeConfig, check_node, run_node, schedule_exit, start_logging};
+use hinterland_types::Release;
 
 use super::UsageError;
+use crate::terminal::print_line;
 
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -23,6 +25,10 @@ pub struct Args {
     /// the modes
     #[arg(long, value_name = "MODE")]
     fault: Option<Fault>,
+    /// Only checks the configuration, the keys and the stored formats, and prints this binary's
+    /// release. The node may be running
+    #[arg(long)]
+    check: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -30,6 +36,10 @@ pub fn run(args: Args) -> Result<()> {
     config.data_directory = args.data_directory.unwrap_or(config.data_directory);
     if let Some(fault) = args.fault.filter(|fault| !fault.applies_to(config.node.role)) {
         bail!(UsageError(format!("--fault {fault} does not apply to a {}", config.node.role)));
+    }
+    if args.check {
+        check_node(&config)?;
+        return print_line(Release::OWN);
     }
     let _flush_on_drop = start_logging();
     let result = run_node(&config, args.fault);

@@ -9,6 +9,7 @@ use hinterland_types::NodeState;
 use serde_json::json;
 
 use crate::harness::{Workspace, wait_for_value};
+use crate::restore::support::kill_nodes;
 
 const VERIFY: &str = "verify --genesis net/genesis.json";
 
@@ -82,7 +83,7 @@ fn adds_rekeys_and_removes_each_role_under_load() {
 #[test]
 fn stopped_and_wiped_validators_rejoin_after_every_key_has_changed() {
     let workspace = Workspace::with_devnet("");
-    workspace.signal_node("validator-0", Signal::SIGKILL);
+    kill_nodes(&workspace, "validator-0");
     let others =
         "validator-1 validator-2 validator-3 producer-0 producer-1 producer-2 leader-0 leader-1";
     change_nodes(&workspace, &format!("--rekey validator-0 {others}"));
@@ -110,7 +111,7 @@ fn nodes_answer_reads_in_a_stall_that_starts_with_an_epoch() {
     workspace.submit_as_agent("out", &[("a", "50")], 0);
     let receipt_height = &workspace.read_json(&workspace.list_files("out")[0])["height"];
     let balance = workspace.read_buyer_balance("validator-0", receipt_height);
-    // A mute validator confirms its keys before the change, and never votes.
+    // A mute validator signs its readiness before the change, and never votes.
     let restart_validator = |options: &str| {
         workspace.signal_node("validator-3", Signal::SIGKILL);
         let node = workspace.get_node("validator-3").name;

@@ -1,10 +1,14 @@
-//! The checks before a change of the nodes, and transactions after one.
+//! What a change of the nodes waits for, and transactions after one.
 
 use std::fs;
+use std::path::Path;
 
 use hinterland_devnet::Signal;
+use hinterland_types::NodeUpdate;
 
+use crate::epochs::wait_until_healthy;
 use crate::harness::{Workspace, wait_for_value};
+use crate::restore::support::{kill_nodes, start_nodes, wait_for_epoch};
 
 fn start_devnet() -> Workspace {
     let workspace = Workspace::new();
@@ -16,38 +20,135 @@ fn start_devnet() -> Workspace {
 /// Writes and signs `change.json`, which gives each of `nodes` the keys in `NODE.secret.json`.
 fn propose_rekeying(workspace: &Workspace, nodes: &[&str]) {
     let genesis = workspace.open_devnet().chain().clone();
-    let mut command =
-        "transaction propose --dir net --output change.json change-nodes --epoch 0".to_owned();
+    let mut command = String::new();
     for name in nodes {
         let node = workspace.get_node(name);
         let address = &genesis.get_node(node.name).unwrap().address;
         workspace.run_command(&format!("keygen --role {} --output {name}", node.name.role), 0);
         command += &format!(" --set {name} {name}.public.json {address} {}", node.api_url);
     }
-    workspace.run_command(&command, 0);
+    propose_change(workspace, &command);
+}
+
+/// Writes and signs `change.json`, a change of epoch 0.
+fn propose_change(workspace: &Workspace, arguments: &str) {
+    fs::remove_file(workspace.resolve_path("change.json")).ok();
+    let command = "transaction propose --dir net --output change.json change-nodes --epoch 0";
+    workspace.run_command(&format!("{command} {arguments}"), 0);
     for operator in ["operator-0", "operator-1"] {
         workspace
             .run_command(&format!("transaction sign --dir net --as {operator} change.json"), 0);
     }
 }
 
+const SUBMISSION: &str = "transaction submit --dir net --receipts receipts change.json";
+
+/// Submits `change.json` until the error has each of `expected_parts`. Every run must fail, but on a busy
+/// machine one can end before the nodes have checked the change.
+fn wait_for_refusal(workspace: &Workspace, expected_parts: &[&str]) {
+    wait_for_value(expected_parts[0], || {
+        let error = workspace.run_command(&format!("{SUBMISSION} --timeout-s 2"), 1).stderr;
+        expected_parts.iter().all(|part| error.contains(part)).then_some(())
+    });
+}
+
+/// Starts a node that no epoch lists.
+fn prepare_addition(workspace: &Workspace, name: &str) -> NodeUpdate {
+    let executable = Path::new(env!("CARGO_BIN_EXE_hinterland"));
+    workspace.open_devnet().prepare_addition(executable, name.parse().unwrap()).unwrap()
+}
+
+fn format_update(NodeUpdate { node, address, api_url, .. }: &NodeUpdate) -> String {
+    format!("--set {node} net/keys/{node}.public.json {address} {api_url}")
+}
+
 #[test]
-fn a_change_waits_until_a_quorum_and_a_producer_hold_their_new_keys() {
+fn a_change_waits_until_every_rekeyed_node_holds_its_new_keys() {
     let workspace = start_devnet();
     propose_rekeying(&workspace, &["validator-0", "validator-1", "producer-0"]);
-    let submission = "transaction submit --dir net --receipts receipts change.json";
-    for (name, expected) in
-        [("validator-0", "needs 3 of its validators"), ("producer-0", "needs 1 of its producers")]
-    {
-        // Every run must fail. On a busy machine, one can end before the producer has answered.
-        wait_for_value(expected, || {
-            let error = workspace.run_command(&format!("{submission} --timeout-s 5"), 1).stderr;
-            (error.contains(expected) && error.contains(&format!("{name} at"))).then_some(())
-        });
+    for (name, expected) in [
+        ("validator-0", "needs 3 of its validators"),
+        ("producer-0", "needs 1 of its producers"),
+        ("validator-1", "waits for validator-1"),
+    ] {
+        wait_for_refusal(&workspace, &[expected, name, "neither key_file nor its .next file"]);
         let paths = [format!("{name}.secret.json"), format!("net/keys/{name}.secret.json.next")];
         fs::rename(workspace.resolve_path(&paths[0]), workspace.resolve_path(&paths[1])).unwrap();
     }
-    workspace.run_command(submission, 0);
+    workspace.run_command(SUBMISSION, 0);
+    workspace.submit_as_agent("out", &[("a", "50")], 0);
+}
+
+#[test]
+fn blocks_continue_until_the_added_validator_runs_with_a_safety_record_at_its_address() {
+    let workspace = start_devnet();
+    let update = prepare_addition(&workspace, "validator-4");
+    let other_address = workspace.load_config("validator-0").peer_listen_address.to_string();
+    propose_change(
+        &workspace,
+        &format_update(&NodeUpdate { address: other_address, ..update.clone() }),
+    );
+    wait_for_refusal(&workspace, &["cannot reach validator-4", "the node there is validator-0"]);
+    workspace.run_command("transaction apply --dir net cancel-change --epoch 0", 0);
+    wait_for_refusal(&workspace, &["cancelled or replaced"]);
+
+    kill_nodes(&workspace, "validator-4");
+    propose_change(&workspace, &format!("{} --remove validator-0", format_update(&update)));
+    wait_for_refusal(&workspace, &["validator-4: its API is unreachable"]);
+    let data_directory = workspace.get_node("validator-4").data_directory;
+    fs::rename(&data_directory, workspace.resolve_path("initialised")).unwrap();
+    start_nodes(&workspace, "validator-4");
+    wait_for_refusal(
+        &workspace,
+        &["validator-4: the validator is rolled back or has no safety record"],
+    );
+    workspace.submit_as_agent("before", &[("a", "50")], 0);
+
+    kill_nodes(&workspace, "validator-4");
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(workspace.resolve_path("initialised"), &data_directory).unwrap();
+    start_nodes(&workspace, "validator-4");
+    wait_for_epoch(&workspace, "producer-0", 1);
+    assert!(wait_until_healthy(&workspace).contains("validator-4"));
+}
+
+#[test]
+fn a_change_waits_while_two_of_four_validators_cannot_write_their_watermarks() {
+    let workspace = start_devnet();
+    let links = ["validator-0", "validator-1"].map(|name| {
+        let link = workspace.load_config(name).get_watermark_path().with_added_extension("tmp");
+        // The file exists for a moment during each write.
+        wait_for_value("a link", || std::os::unix::fs::symlink("/dev/full", &link).ok());
+        link
+    });
+    propose_change(&workspace, &format_update(&prepare_addition(&workspace, "leader-1")));
+    wait_for_refusal(&workspace, &["needs 3 of its validators", "cannot write epoch_floor_file"]);
+    workspace.submit_as_agent("before", &[("a", "50")], 0);
+    links.iter().for_each(|link| fs::remove_file(link).unwrap());
+    workspace.run_command(SUBMISSION, 0);
+    workspace.submit_as_agent("after", &[("b", "50")], 0);
+}
+
+#[test]
+fn the_next_machines_of_the_only_producer_and_leader_sync_beside_the_current_ones() {
+    let workspace = start_devnet();
+    let mut arguments = String::new();
+    for role in ["leader", "producer"] {
+        // The files and ports of an added node become those of the next machine.
+        let (name, spare) = (format!("{role}-0"), format!("{role}-9"));
+        let NodeUpdate { address, api_url, .. } = prepare_addition(&workspace, &spare);
+        kill_nodes(&workspace, &spare);
+        let mut config = workspace.load_config(&spare);
+        config.node = name.parse().unwrap();
+        fs::remove_dir_all(&config.data_directory).unwrap();
+        config.save(&workspace.get_node(&spare).config_file).unwrap();
+        start_nodes(&workspace, &spare);
+        arguments += &format!(" --set {name} net/keys/{spare}.public.json {address} {api_url}");
+    }
+    propose_change(&workspace, &arguments);
+    workspace.run_command(SUBMISSION, 0);
+    wait_until_healthy(&workspace);
+    kill_nodes(&workspace, "leader-0 producer-0");
     workspace.submit_as_agent("out", &[("a", "50")], 0);
 }
 

@@ -1,7 +1,7 @@
 //! What nodes report about themselves. None of it has a proof.
 
 use hinterland_api_types::{
-    BlockRangesResponse, Diagnosis, StatusResponse, TimingRecord, TimingsResponse,
+    BlockRangesResponse, ChangeResponse, Diagnosis, StatusResponse, TimingRecord, TimingsResponse,
 };
 use hinterland_client_core::limits::MAX_METRICS_BYTES;
 use hinterland_types::{Height, NodeId, NodeStatus, ProofError};
@@ -55,6 +55,12 @@ impl ChainReader {
     /// Asks `node` once what is wrong with the network. The answer has no proof.
     pub async fn get_diagnosis(&self, node: NodeId) -> Result<Diagnosis, ReadError> {
         const PATH: &str = "/v1/diagnosis";
+        convert_answer(PATH, (node, self.transport().get_json(node, PATH, None).await))
+    }
+
+    /// Asks `node` once whether it is ready for the pending change. The answer has no proof.
+    pub async fn get_change(&self, node: NodeId) -> Result<ChangeResponse, ReadError> {
+        const PATH: &str = "/v1/change";
         convert_answer(PATH, (node, self.transport().get_json(node, PATH, None).await))
     }
 

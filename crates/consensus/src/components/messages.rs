@@ -15,11 +15,11 @@ impl Components {
         sender: NodeId,
         message: Message,
     ) -> Result<(), PeerError> {
-        if !epochs::filter_message(context, sender, &message)? {
+        if !epochs::filter_message(context, self.activation.learners(), sender, &message)? {
             return Ok(());
         }
         self.record_sender_activity(context, sender, &message);
-        let Self { replica, archives, restores, validator, producer, .. } = self;
+        let Self { replica, archives, restores, activation, validator, producer, .. } = self;
         match message {
             Message::Data(message) => {
                 let find_block = |key| Some(replica.tree().get_entry(key)?.block.clone());
@@ -74,6 +74,12 @@ impl Components {
                 archives.handle_status(context, status, signature)?;
             }
             Message::Evidence(evidence) => replica.handle_evidence(context, &evidence)?,
+            Message::Readiness { change_digest, signature } => {
+                activation.handle_signature(context, replica, sender, change_digest, signature)?;
+                if producer.is_some() {
+                    activation.submit_activation(context, replica);
+                }
+            }
             Message::EpochProof(proof) => restores.handle_proof(context.chain, &proof)?,
             // `epochs::filter_message` has handled it.
             Message::EpochRequest(_) => {}

@@ -1,4 +1,4 @@
-//! `mute`: sends only heartbeats, and the requests that it needs to follow the chain.
+//! `mute`: sends only heartbeats, its readiness for a change, and the requests that it needs to follow the chain.
 
 use hinterland_dissemination::DataMessage;
 use hinterland_types::NodeId;
@@ -13,6 +13,7 @@ impl Behaviour for Mute {
         if let Message::Heartbeat
         | Message::BulkHeartbeat
         | Message::LeaderHeartbeat { .. }
+        | Message::Readiness { .. }
         | Message::RecoveryRequest { .. }
         | Message::ProgressRequest { .. }
         | Message::Data(DataMessage::Request(_))

@@ -41,7 +41,7 @@ fn node_halts_if_its_epoch_ended_before_or_beside_its_final_block() {
 
 /// Returns a proof that epoch 0 ended on another branch, at `height` and `slot`.
 pub fn end_epoch_on_other_branch(height: u64, slot: u64) -> Arc<EpochProof> {
-    let change = NodeChange { epoch: Epoch(0), removals: vec![LEADER], updates: vec![] };
+    let change = NodeChange::new(Epoch(0), vec![LEADER], vec![]);
     let header = BlockHeader {
         height: Height(height),
         slot: Slot(slot),

@@ -5,6 +5,7 @@
 mod booked_trades;
 mod collateral;
 mod cycles;
+mod epoch_change;
 mod governance;
 mod lost_blocks;
 mod members;
@@ -35,8 +36,7 @@ impl Transition<'_> {
     /// Decides and applies the block's next transaction, which has been verified.
     pub fn execute_transaction(&mut self, transaction: &Transaction, context: &mut BookingContext) {
         self.transaction_id = transaction.compute_id();
-        let outcome =
-            self.execute_action(&transaction.action, context).err().unwrap_or(Outcome::Applied);
+        let outcome = self.execute_action(transaction, context).err().unwrap_or(Outcome::Applied);
         self.records
             .insert_entry(Record::for_transaction(transaction, self.get_transaction_location()));
         self.results.transaction_outcomes.push(outcome);
@@ -44,10 +44,10 @@ impl Transition<'_> {
 
     fn execute_action(
         &mut self,
-        action: &AdminAction,
+        transaction: &Transaction,
         context: &mut BookingContext,
     ) -> ActionResult {
-        match *action {
+        match transaction.action {
             AdminAction::AdmitParticipant { participant, public_key, credit_limit } => {
                 self.admit_participant(participant, public_key, credit_limit)?;
             }
@@ -74,12 +74,10 @@ impl Transition<'_> {
                 self.record_payment(PaymentTerms { participant, direction, amount }, reference)?;
             }
             AdminAction::ChangeNodes(ref change) => {
-                let is_valid = self.governance.node_change.is_none()
-                    && self.chain.apply_node_change(change).is_ok()
-                    && (!self.rules.retires_keys || self.chain.check_retired_keys(change).is_ok());
-                require(is_valid, Outcome::InvalidNodeChange)?;
-                self.governance.node_change = Some(change.compute_digest());
+                self.change_nodes(change, transaction.expires_at)?;
             }
+            AdminAction::ActivateChange { ref change, .. } => self.activate_change(change)?,
+            AdminAction::CancelChange { epoch } => self.cancel_change(epoch)?,
             AdminAction::AddOperator { operator, public_key } => {
                 self.add_reader(ReaderRole::Operator, operator, public_key)?;
             }

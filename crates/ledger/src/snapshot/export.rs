@@ -74,6 +74,7 @@ impl LedgerView {
                 write_chunk,
             )?,
             last_cancellation_height: self.state.clearing.last_cancellation_height,
+            pending_change: self.state.pending_change.as_deref().cloned(),
         }))
     }
 

@@ -94,6 +94,7 @@ impl SnapshotImporter {
         state.fixed_state = manifest.fixed_state;
         state.head_coverage = manifest.head_coverage;
         state.lost_blocks = manifest.lost_blocks.into();
+        state.pending_change = manifest.pending_change.map(Arc::new);
         state.accumulators = Trie::try_from_sorted(&mut hasher, manifest.accumulators.clone())
             .ok_or(SnapshotError::MalformedManifest)?;
         let roots = TrieRoots {

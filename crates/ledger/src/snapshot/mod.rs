@@ -8,8 +8,8 @@ mod import;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::hash_node;
 use hinterland_types::{
-    Amount, ClearingTerms, DirectoryState, Hash, HeadCoverage, Height, LostBlocks, PositionChange,
-    QuarterHour, ResultLocation, RulesVersion, Salt, Setting, encode,
+    Amount, ClearingTerms, DirectoryState, Hash, HeadCoverage, Height, LostBlocks, PendingChange,
+    PositionChange, QuarterHour, ResultLocation, RulesVersion, Salt, Setting, encode,
 };
 
 pub use chunk::IndexChunk;
@@ -67,6 +67,7 @@ struct Manifest {
     cycles: ChunkRoots,
     cancellations: ChunkRoots,
     last_cancellation_height: Height,
+    pending_change: Option<PendingChange>,
 }
 
 impl Manifest {
@@ -88,6 +89,7 @@ impl Manifest {
             ChunkRoots::default(),
             ChunkRoots::default(),
             Height(0),
+            None::<PendingChange>,
         ));
         let format_version = u32::deserialize(&mut &*bytes).ok()?;
         let appended_fields = [format_4_fields, format_5_fields];
@@ -113,6 +115,7 @@ impl Manifest {
             && rules.has_clearing == has_clearing
             && rules.has_day_heads == self.head_coverage.is_some()
             && rules.has_day_heads != self.member_heads.0.is_empty()
+            && (rules.has_pending_changes || self.pending_change.is_none())
             && (rules.has_lost_blocks
                 || (self.lost_blocks.is_empty() && self.payments.0.is_empty()))
     }

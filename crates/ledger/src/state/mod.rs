@@ -7,8 +7,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafKind, compute_state_root, hash_leaf, hash_node};
 use hinterland_types::{
-    Amount, Chain, Directory, Epoch, Hash, HeadCoverage, Height, LostBlocks, RECENT_SIZE_COUNT,
-    Rules, RulesVersion, Salt, Slot,
+    Amount, Chain, Directory, Epoch, Hash, HeadCoverage, Height, LostBlocks, PendingChange,
+    RECENT_SIZE_COUNT, Rules, RulesVersion, Salt, Slot,
 };
 
 pub(crate) use self::trie_entries::{AccountEntry, Accumulator, BatchEntry};
@@ -45,6 +45,8 @@ pub(crate) struct State {
     pub member_heads: MemberTable<MemberHeads>,
     /// Disjoint and ordered by height.
     pub lost_blocks: Arc<[LostBlocks]>,
+    /// It stays after it has expired, or a restore has ended its epoch.
+    pub pending_change: Option<Arc<PendingChange>>,
     /// Those from rules version 4.
     pub payments: Trie<PaymentEntry>,
     pub clearing: ClearingState,
@@ -104,6 +106,7 @@ impl State {
             head_coverage: None,
             member_heads: MemberTable::default(),
             lost_blocks: Arc::default(),
+            pending_change: None,
             payments: Trie::EMPTY,
             clearing: ClearingState::default(),
         }
@@ -137,7 +140,8 @@ impl State {
         if !self.rules.has_lost_blocks {
             return hash_leaf(LeafKind::InternalState, &content);
         }
-        hash_leaf(LeafKind::InternalState, &(content, roots.payments, &*self.lost_blocks))
+        let content = (content, roots.payments, &*self.lost_blocks, &self.pending_change);
+        hash_leaf(LeafKind::InternalState, &content)
     }
 
     /// Returns the digest of the state that a proof of day heads does not open.

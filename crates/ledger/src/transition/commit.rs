@@ -23,7 +23,8 @@ impl Transition<'_> {
     ) -> (State, ResultTree, BlockEntries) {
         let fixed_state = self.commit_fixed_state(batches);
         let Self { chain, parent, rules, cutoffs, accounts, pending, entries, .. } = self;
-        let GovernanceDraft { directory, setting_overrides, lost_blocks, .. } = self.governance;
+        let GovernanceDraft { directory, setting_overrides, lost_blocks, pending_change, .. } =
+            self.governance;
         let FixedState { salt_seed, height, slot, .. } = fixed_state;
         let timestamp = chain.get_slot_start(slot);
         let mut clearing = self.clearing;
@@ -89,6 +90,7 @@ impl Transition<'_> {
             member_heads,
             lost_blocks,
             clearing,
+            pending_change,
             payments: self.payments.commit(timestamp.0),
         };
         (state, tree, entries)

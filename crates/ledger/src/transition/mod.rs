@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use hinterland_types::{
     AdminAction, Amount, Batch, Chain, Confirmation, DirectoryState, Hash, LostBlocks,
-    MAX_EXPIRIES_PER_BLOCK, Outcome, QuarterHour, ResultLocation, Rules, Setting, Slot,
-    TransactionId, TransactionOutcome, get_first_result_index, iter_transactions,
+    MAX_EXPIRIES_PER_BLOCK, Outcome, PendingChange, QuarterHour, ResultLocation, Rules, Setting,
+    Slot, TransactionId, TransactionOutcome, get_first_result_index, iter_transactions,
 };
 
 use self::accounts::AccountDrafts;
@@ -67,6 +67,7 @@ pub(crate) struct GovernanceDraft<'a> {
     /// The settings that differ from the genesis file.
     pub setting_overrides: Cow<'a, [Setting]>,
     pub lost_blocks: Arc<[LostBlocks]>,
+    pub pending_change: Option<Arc<PendingChange>>,
     /// The digest of the change with which the block ends its epoch.
     pub node_change: Option<Hash>,
 }
@@ -137,6 +138,7 @@ impl<'a> Transition<'a> {
                 directory: Cow::Borrowed(parent.directory.state()),
                 setting_overrides: Cow::Borrowed(parent.directory.overrides()),
                 lost_blocks: parent.lost_blocks.clone(),
+                pending_change: parent.pending_change.clone(),
                 node_change: None,
             },
             reference_forms: FormCache::default(),

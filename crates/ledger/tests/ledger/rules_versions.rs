@@ -83,7 +83,8 @@ fn snapshot_keeps_its_version_and_a_manifest_of_format_3_has_version_1() {
     let coverage = next.view.prove_heads(testing::get_utility_name(0)).unwrap().coverage;
     let clearing_fields = (ClearingTerms::default(), &member_heads_root[..], [0u32; 2], Height(0));
     let tail_length =
-        encode(&(Some(coverage), &member_heads_root[..], [0u32; 2], clearing_fields)).len();
+        encode(&(Some(coverage), &member_heads_root[..], [0u32; 2], clearing_fields, None::<u8>))
+            .len();
     let format_4_length = snapshot[0].len() - tail_length;
     snapshot[0].truncate(format_4_length);
     snapshot[0][0] = 4;
@@ -107,7 +108,14 @@ fn convert_manifest(manifest: &mut Vec<u8>, format_version: u8) {
     let empty_list = Vec::<u8>::new;
     let later_fields = match format_version {
         3 => encode(&(RulesVersion::V1, empty_list(), empty_list(), None::<u8>)),
-        4 => encode(&(None::<u8>, [0u32; 3], ClearingTerms::default(), [0u32; 3], Height(0))),
+        4 => encode(&(
+            None::<u8>,
+            [0u32; 3],
+            ClearingTerms::default(),
+            [0u32; 3],
+            Height(0),
+            None::<u8>,
+        )),
         _ => Vec::new(),
     };
     manifest[0] = format_version;

@@ -108,6 +108,7 @@ impl TestNetwork {
             node,
             network_key: self.fixture.node_keys[&node].network_key.clone(),
             peer_scope: PeerScope::Members,
+            pending_change: None,
             protocol_version: 1,
             limits: LIMITS,
             runtimes: Lanes::from_fn(|lane| runtimes[lane].handle().clone()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hinterland_api_types::Unavailability::Recovering;
 use hinterland_api_types::{Diagnosis, Problem, ProblemKind, UnavailableNode};
-use hinterland_types::{Chain, NodeId, NodeStatus, Role, Timestamp};
+use hinterland_types::{Chain, NodeId, NodeStatus, Release, Role, Timestamp};
 
 use super::survey::Survey;
 use crate::signing_state::{SigningState, count_confirming_validators, describe_rollback};
@@ -87,6 +87,13 @@ impl Findings<'_> {
         let epoch = self.chain.epoch();
         let (kind, message) = if self.chain.get_node(name).is_none() {
             (ProblemKind::NotMember, format!("{name} is not a node of epoch {epoch}"))
+        } else if let Some(release) = self.chain.find_other_release() {
+            let message = format!(
+                "epoch {epoch} needs release {release}, and {name} runs {}; stage that release with \
+                 `hinterland upgrade stage`",
+                Release::OWN
+            );
+            (ProblemKind::MissingRelease, message)
         } else if let Some(cause) = self.signing_state.describe_missing_keys() {
             (
                 ProblemKind::MissingKeys,

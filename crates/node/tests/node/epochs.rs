@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use hinterland_consensus::{Action, Event, ExecutionReport, Task};
 use hinterland_ledger::BlockTemplate;
-use hinterland_storage::{Watermark, store_epochs};
+use hinterland_storage::store_epochs;
 use hinterland_types::{
-    AdminAction, Batch, Block, Epoch, EpochProof, NodeChange, NodeId, NodeKeys, NodeUpdate,
-    ProducerIndex, Role, SafetyRecord, Slot,
+    AdminAction, Batch, Block, Epoch, NodeId, NodeKeys, NodeUpdate, ProducerIndex, Role,
+    SafetyRecord, Slot,
 };
 
 use crate::harness::{PRODUCER, TestNetwork, VALIDATOR};
@@ -32,14 +32,11 @@ fn a_removed_node_without_new_blocks_fetches_the_epoch_proof_without_a_peer() {
     let network = TestNetwork::new();
     let fixture = &network.fixture;
     let removed_node = NodeId::new(Role::Producer, 1);
-    let change = NodeChange { epoch: Epoch(0), removals: vec![removed_node], updates: Vec::new() };
-    let producer = ScriptedNode::start(&network, network.create_config(PRODUCER));
-    let block = build_block(&network, &producer, AdminAction::ChangeNodes(change));
-    producer.running.stop_node();
-    let proof = EpochProof::for_block(&block, &fixture.prove_finality(&block).certificate);
-    let expected = Arc::new(proof.unwrap());
+    let chain = fixture.change_nodes(vec![removed_node], Vec::new()).chain;
+    let expected = chain.start_proof().unwrap().clone();
     let config = network.create_config(PRODUCER);
-    store_epochs(&config.data_directory, &fixture.chain.with_epoch(&expected).unwrap()).unwrap();
+    ScriptedNode::start(&network, config.clone()).running.stop_node();
+    store_epochs(&config.data_directory, &chain).unwrap();
     let producer = ScriptedNode::start(&network, config);
 
     let removed = ScriptedNode::start(&network, network.create_config(removed_node));
@@ -164,30 +161,6 @@ fn restarted_node_connects_with_the_network_delay_of_its_ledger() {
 }
 
 #[test]
-fn validator_without_a_safety_record_is_not_ready_for_a_change() {
-    let network = TestNetwork::new();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    hinterland_node::init_node(&network.create_config(VALIDATOR)).unwrap();
-    for (node, expected) in [(VALIDATOR, None), (LAST_VALIDATOR, Some(true))] {
-        let (chain, config) = (&network.fixture.chain, network.create_config(node));
-        let mut entry = chain.get_node(node).unwrap().clone();
-        entry.address = config.peer_listen_address.to_string();
-        let running = network.start_node(config, hinterland_consensus::create_node);
-        let query =
-            || runtime.block_on(hinterland_network::check_node_keys(chain, node, &entry)).err();
-        let mut answers = std::iter::repeat_with(query).take(15);
-        let answer = answers.find(|error| {
-            error.as_ref().is_none_or(|error| error.kind() != std::io::ErrorKind::TimedOut)
-        });
-        assert_eq!(
-            answer.unwrap().map(|error| error.to_string().contains("no safety record")),
-            expected
-        );
-        running.stop_node();
-    }
-}
-
-#[test]
 fn start_completes_an_interrupted_erasure_and_keeps_the_current_keys() {
     let network = TestNetwork::new();
     let config = network.create_config(PRODUCER);
@@ -219,27 +192,4 @@ fn staged_link_to_the_key_file_does_not_erase_the_keys() {
         let expected = network.fixture.node_keys[&node].public_keys();
         assert_eq!(read_keys(&network, node).public_keys(), expected);
     }
-}
-
-#[test]
-fn node_of_an_abandoned_epoch_is_not_ready_for_a_change() {
-    let network = TestNetwork::new();
-    let config = network.create_config(PRODUCER);
-    let [own, other] = [LAST_VALIDATOR, VALIDATOR]
-        .map(|removed| network.fixture.change_nodes(vec![removed], vec![]));
-    let proofs = own.chain.list_epoch_proofs(own.chain.epoch());
-    Watermark { proofs, last_vote: None }.store(&config.get_watermark_path()).unwrap();
-    let mut entry = own.chain.get_node(PRODUCER).unwrap().clone();
-    entry.address = config.peer_listen_address.to_string();
-    let node = ScriptedNode::start(&network, config);
-    let later = own.change_nodes(vec![VALIDATOR], vec![]);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    for (fixture, expected) in
-        [(&network.fixture, false), (&other, false), (&own, true), (&later, true)]
-    {
-        let query = hinterland_network::check_node_keys(&fixture.chain, PRODUCER, &entry);
-        let result = runtime.block_on(query);
-        assert_eq!(result.is_ok(), expected, "{:?}: {result:?}", fixture.chain);
-    }
-    node.running.stop_node();
 }

@@ -72,6 +72,7 @@ impl TestNetwork {
             peer_listen_address: self.listeners[&node].peer.local_addr().unwrap(),
             api_listen_address: self.listeners[&node].api.local_addr().unwrap(),
             epoch_floor_file: None,
+            release_directory: None,
             trust_file: None,
             min_network_delay_ms: None,
             fault: None,

@@ -175,7 +175,7 @@ fn create_change(
         Ok(NodeUpdate { node, address, api_url, keys })
     };
     let updates = placements.iter().zip(entries).map(read_update).collect::<Result<_>>()?;
-    let change = NodeChange { epoch: Epoch(0), removals: Vec::new(), updates };
+    let change = NodeChange::new(Epoch(0), Vec::new(), updates);
     chain.apply_node_change(&change)?;
     Ok(change)
 }

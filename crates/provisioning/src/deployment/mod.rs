@@ -193,6 +193,7 @@ fn write_host(
             chain_id: chain.id(),
             key_file: relative.get_key_files(node).secret_file,
             epoch_floor_file: None,
+            release_directory: None,
             trust_file: None,
             min_network_delay_ms: None,
             data_directory: Path::new(&installation.data_root).join(node.to_string()),

@@ -66,12 +66,15 @@ fn check_headers(
         }
     }
     let mut participant_count = history.chain.genesis().participants.len();
+    let mut pending_digest = None;
     for header in final_chain.iter_headers() {
         let height = header.height;
         let leaf_count = header.leaf_count as usize;
         let result_count = result_counts.get(&height).copied().unwrap_or_default();
         let transaction_count = receipts.range((height, 0)..(height.next(), 0)).count();
-        let expected = participant_count + transaction_count + result_count;
+        // A producer submits the activation of a change, so it has no receipt.
+        let activation_count = usize::from(header.node_change.is_some());
+        let expected = participant_count + transaction_count + activation_count + result_count;
         // `ReceiptIsKept` reports missing final results.
         if leaf_count != expected && result_count >= header.trade_count as usize {
             let description =
@@ -79,19 +82,20 @@ fn check_headers(
             violations.add(Check::SubmittedTerms, description);
         }
 
-        let mut expected = None;
+        if let Some(actual) = header.node_change
+            && let expected = pending_digest.take()
+            && expected != Some(actual)
+        {
+            let description =
+                format!("height {height} has node_change {actual}; expected {expected:?}");
+            violations.add(Check::SubmittedTerms, description);
+        }
         for (_, action) in actions.iter().filter(|(action_height, _)| *action_height == height) {
             match action {
                 AdminAction::AdmitParticipant { .. } => participant_count += 1,
-                AdminAction::ChangeNodes(change) => expected = Some(change.compute_digest()),
+                AdminAction::ChangeNodes(change) => pending_digest = Some(change.compute_digest()),
                 _ => {}
             }
-        }
-        if header.node_change != expected {
-            let actual = header.node_change;
-            let description =
-                format!("height {height} has node_change {actual:?}; expected {expected:?}");
-            violations.add(Check::SubmittedTerms, description);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_devnet::Devnet;
 use hinterland_provisioning::files::{PUBLIC_MODE, create_directory, create_json};
@@ -63,10 +63,20 @@ impl Operator {
         for &node in rekeyings {
             updates.push(devnet.prepare_rekeying(node)?);
         }
-        let change = NodeChange { epoch: self.epoch, removals: removals.to_vec(), updates };
+        let change = NodeChange::new(self.epoch, removals.to_vec(), updates);
+        self.apply_action(devnet, AdminAction::ChangeNodes(change))?;
+        wait_for_activation(devnet, self.epoch)?;
         self.epoch = self.epoch.next();
-        self.apply_action(devnet, AdminAction::ChangeNodes(change)).map(drop)
+        Ok(())
     }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn wait_for_activation(devnet: &Devnet, epoch: Epoch) -> Result<()> {
+    let options = ClientOptions::default();
+    let reader = ChainReader::new(devnet.chain().clone(), Credentials::Anonymous, &options)?;
+    let result = tokio::time::timeout(SUBMISSION_TIMEOUT, reader.wait_for_epoch_end(epoch)).await;
+    result.with_context(|| format!("the pending change has not ended epoch {epoch}"))
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -28,6 +28,7 @@ impl Checker {
         }
         if height.0 as usize > self.reference_blocks.len() {
             let reference = self.replay_block(finalized).map_err(to_violation)?;
+            self.check_activation(&reference.block)?;
             self.append_reference_block(reference)?;
         }
         let (reference, _) = &self.reference_blocks[height.0 as usize - 1];

@@ -1,5 +1,6 @@
 //! Checks the promises against what the honest nodes do.
 
+mod activation;
 mod chain;
 mod liveness;
 mod restores;
@@ -13,8 +14,8 @@ use foldhash::{HashMap, HashSet};
 use hinterland_consensus::{Action, Decision, ExecutionReport, Message, Task, TimeoutReason};
 use hinterland_ledger::{Ledger, MemoryIndex};
 use hinterland_types::{
-    Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Height, NodeId, NodeStatus, ProofError,
-    Slot, Term, TradeId, View, VoteData,
+    Block, BlockId, Chain, Epoch, Evidence, FinalizedBlock, Hash, Height, NodeId, NodeStatus,
+    ProofError, Slot, Term, TradeId, View, VoteData,
 };
 
 pub(crate) use liveness::MAX_BLOCK_TIME;
@@ -56,6 +57,8 @@ pub struct Checker {
     certified_blocks: HashSet<BlockId>,
     /// The replayed blocks that change the nodes, each with the epoch that it ends.
     epoch_ends: HashSet<(BlockId, Epoch)>,
+    /// The slots for which each node has signed its readiness for a change.
+    readiness: BTreeMap<(Hash, NodeId), BTreeSet<Slot>>,
     /// Replays each final block independently of the nodes.
     reference_ledger: Ledger,
     /// The blocks that any node has finalized, with the trades that each settles.
@@ -97,6 +100,7 @@ impl Checker {
             honest_voters: HashMap::default(),
             certified_blocks: HashSet::default(),
             epoch_ends: HashSet::default(),
+            readiness: BTreeMap::new(),
             reference_blocks: Vec::new(),
             earlier_blocks: HashMap::default(),
             restore_sources: Vec::new(),
@@ -231,6 +235,7 @@ impl Checker {
         if host.disk.epoch_proofs.last().map_or(Epoch(0), |proof| proof.get_next_epoch()) != epoch {
             return Err(Violation::VoteOutsideEpoch { node, epoch });
         }
+        self.check_release(host, epoch)?;
         if epoch < self.chain.get_restore_epoch() {
             return Err(Violation::VoteAfterRestore { node, epoch });
         }

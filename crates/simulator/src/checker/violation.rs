@@ -11,6 +11,10 @@ use hinterland_types::{
 pub enum Violation {
     #[error("no change has ended epoch {epoch}")]
     EpochNotEnded { epoch: Epoch },
+    #[error("a change has ended epoch {epoch} although {unready_nodes:?} have not been ready")]
+    UnreadyActivation { epoch: Epoch, unready_nodes: std::collections::BTreeSet<NodeId> },
+    #[error("{node} has voted in epoch {epoch} with the binary of another release")]
+    VoteUnderOtherRelease { node: NodeId, epoch: Epoch },
     #[error("{node} has entered an epoch on a false proof: {error}")]
     FalseEpochProof { node: NodeId, error: ProofError },
     #[error("{node} has voted in epoch {epoch}, which is not the latest on its disk")]

@@ -17,6 +17,7 @@ mod overload;
 mod parameters;
 mod partitions;
 mod producers;
+mod readiness;
 mod recovery;
 mod regions;
 mod regressions;

@@ -17,7 +17,7 @@ fn ended_epoch_finalizes_no_conflicting_or_later_block() {
         fixture.prove_finality(&fixture.sign_block(header, template.batches().to_vec()))
     };
     let removals = vec!["producer-1".parse().unwrap()];
-    let change = NodeChange { epoch: Epoch(0), removals, updates: Vec::new() };
+    let change = NodeChange::new(Epoch(0), removals, Vec::new());
     let last = prove_block((3, 10), Some(change.compute_digest()));
     let [earlier, conflicting, later, of_later_slot, without_slot_for_child] =
         [(1, 8), (3, 10), (4, 11), (1, 20), (1, 9)].map(|block| prove_block(block, None));
@@ -46,7 +46,7 @@ fn change_cannot_give_a_node_the_keys_of_another() {
     for (node, removals, expected) in [(owner, vec![], true), (other, vec![owner], false)] {
         let GenesisNode { address, api_url, keys } = chain.get_node(owner).unwrap().clone();
         let updates = vec![NodeUpdate { node, address, api_url, keys }];
-        let change = NodeChange { epoch: Epoch(0), removals, updates };
+        let change = NodeChange::new(Epoch(0), removals, updates);
         assert_eq!(chain.check_retired_keys(&change).is_ok(), expected, "{node}");
     }
 }

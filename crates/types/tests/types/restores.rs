@@ -406,7 +406,7 @@ fn certificate_needs_valid_signatures_of_a_quorum() {
 fn certified_change_of_the_nodes_is_finalized_before_the_restore() {
     let fixture = Fixture::default();
     let removed: NodeId = "validator-0".parse().unwrap();
-    let change = NodeChange { epoch: Epoch(0), removals: vec![removed], updates: Vec::new() };
+    let change = NodeChange::new(Epoch(0), vec![removed], Vec::new());
     let [block] = create_branch(&fixture);
     let block = BlockHeader { node_change: Some(change.compute_digest()), ..block };
     let mut reports = create_reports(&fixture);

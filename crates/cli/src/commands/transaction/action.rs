@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use hinterland_provisioning::key_files::read_member_public_key;
 use hinterland_types::{
-    AdminAction, Amount, BlockId, DateTime, GateExtension, Height, LostBlocks, Name,
+    AdminAction, Amount, BlockId, DateTime, Epoch, GateExtension, Height, LostBlocks, Name,
     PaymentDirection, PaymentReference, PaymentRow, Price, Quantity, QuarterHour,
     check_payment_reference,
 };
@@ -57,8 +57,14 @@ pub enum ActionArgs {
     AuthoriseAgent { participant: Name, agent: Name },
     /// Ends an agent's authority. The participant signs
     RevokeAgent { participant: Name, agent: Name },
-    /// Adds, removes or rekeys nodes, which starts the next epoch
+    /// Adds, removes or rekeys nodes, which starts the next epoch once they are ready
     ChangeNodes(NodeChangeArgs),
+    /// Discards the pending change of the nodes, or the pending release
+    CancelChange {
+        /// The current epoch, as printed by `hinterland status`
+        #[arg(long, value_name = "N")]
+        epoch: u32,
+    },
     /// Adds an operator, who signs transactions and reads all data
     AddOperator(ReaderArgs),
     /// Removes an operator, which voids its tokens and its signatures
@@ -147,6 +153,7 @@ impl ActionArgs {
             Self::ExtendGate { first_delivery, closes_at } => {
                 AdminAction::ExtendGate(GateExtension { first_delivery, closes_at })
             }
+            Self::CancelChange { epoch } => AdminAction::CancelChange { epoch: Epoch(epoch) },
             Self::ChangeNodes(args) => AdminAction::ChangeNodes(args.into_change()?),
             Self::AddOperator(ReaderArgs { name, public_key }) => AdminAction::AddOperator {
                 operator: name,

@@ -109,10 +109,7 @@ impl PaymentOptions {
 pub fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Propose { chain, output, expires_at, action } => {
-            let chain = chain.load()?;
-            let signed = create_transaction(&chain, action.into_action()?, expires_at)?;
-            create_json(&output, &signed, SECRET_MODE)?;
-            print_progress(&chain, &output, &signed)
+            write_proposal(&*chain.load()?, action.into_action()?, expires_at, &output)
         }
         Command::Sign { identity, files } => {
             let identity = identity.load()?;
@@ -132,6 +129,17 @@ pub fn run(args: Args) -> Result<()> {
             apply_on_devnet(&Devnet::open(&dir)?, action.into_action()?, payments)
         }
     }
+}
+
+pub fn write_proposal(
+    chain: &Chain,
+    action: AdminAction,
+    expires_at: Option<DateTime>,
+    output: &Path,
+) -> Result<()> {
+    let signed = create_transaction(chain, action, expires_at)?;
+    create_json(output, &signed, SECRET_MODE)?;
+    print_progress(chain, output, &signed)
 }
 
 pub fn create_transaction(
@@ -273,8 +281,7 @@ async fn submit_transactions(
             (outcome, &signed.transaction.action)
             && let Some(chain) =
                 reader.chain().find_epoch(receipt.result.finality_proof.get_epoch())
-            && let Err(error) =
-                chain.apply_node_change(change).and_then(|_| chain.check_retired_keys(change))
+            && let Err(error) = chain.check_node_change(change)
         {
             bail!("transaction {transaction_id} changed nothing: {error}");
         }
@@ -290,6 +297,10 @@ async fn submit_transactions(
             outcome == TransactionOutcome::Applied,
             "transaction {transaction_id} changed nothing: {outcome}"
         );
+        if let AdminAction::ChangeNodes(change) = &signed.transaction.action {
+            let result = node_change::wait_for_activation(&reader, options, change).await;
+            result.with_context(|| format!("transaction {transaction_id}"))?;
+        }
     }
     ensure!(
         refused_row_count == 0,

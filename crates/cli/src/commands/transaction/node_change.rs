@@ -1,9 +1,9 @@
-//! The command-line form of a change of the node set, and the checks that precede it.
+//! The command-line form of a change of the node set, the checks that precede it, and the wait for it.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_provisioning::key_files::read_node_public_keys;
@@ -14,6 +14,7 @@ use hinterland_types::{
 use tokio::time::{sleep, timeout};
 
 use crate::commands::UsageError;
+use crate::readiness::ReadinessReport;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,6 +30,9 @@ pub struct NodeChangeArgs {
     /// Adds a node, or replaces its keys and addresses; may be repeated
     #[arg(long = "set", num_args = 4, value_names = ["NODE", "PUBLIC_KEY_FILE", "ADDRESS", "API_URL"])]
     updates: Vec<String>,
+    /// Does not wait for a node with new keys; may be repeated
+    #[arg(long = "absent", value_name = "NODE")]
+    absent_nodes: Vec<NodeId>,
 }
 
 impl NodeChangeArgs {
@@ -48,12 +52,13 @@ impl NodeChangeArgs {
         };
         let updates = self.updates.as_chunks().0.iter().cloned().map(read_update);
         let updates = updates.collect::<Result<_>>()?;
-        Ok(NodeChange { epoch: Epoch(self.epoch), removals: self.removals, updates })
+        let change = NodeChange::new(Epoch(self.epoch), self.removals, updates);
+        Ok(NodeChange { absent_nodes: self.absent_nodes, ..change })
     }
 }
 
 /// Waits until the new `api_url`s leave clients a quorum of the validators and a producer, without which
-/// they could not even submit a correction. The producers check only the peer addresses.
+/// they could not even submit a correction. The nodes check only the peer addresses.
 pub async fn wait_for_api_urls(
     reader: &ChainReader,
     options: &ClientOptions,
@@ -104,6 +109,40 @@ pub async fn wait_for_api_urls(
             .saturating_duration_since(Instant::now())
             .clamp(MIN_REQUEST_TIMEOUT, 2 * request_timeout);
     }
+}
+
+/// Waits until `change`, which has become pending, ends its epoch. A release may wait for days.
+pub async fn wait_for_activation(
+    reader: &ChainReader,
+    options: &ClientOptions,
+    change: &NodeChange,
+) -> Result<()> {
+    if let Some(release) = change.release {
+        eprintln!(
+            "{release} activates once its nodes are ready, which `hinterland upgrade status` shows."
+        );
+        return Ok(());
+    }
+    if timeout(options.read_timeout, reader.wait_for_epoch_end(change.epoch)).await.is_err() {
+        let report = ReadinessReport::fetch(reader.chain(), options).await?;
+        match report.pending_change.as_ref().filter(|pending| pending.change == *change) {
+            Some(pending) => bail!(
+                "the change is pending until {}, and activates by itself once its nodes are ready: {}",
+                pending.expires_at,
+                report.describe_wait().unwrap_or_default()
+            ),
+            None => reader.refresh_epochs(MIN_REQUEST_TIMEOUT).await,
+        }
+    }
+    let next = reader.chain().find_next_epoch(change.epoch);
+    let proof = next.as_ref().and_then(|next| next.start_proof()?.as_node_change());
+    ensure!(
+        proof.is_some_and(|proof| proof.change == *change),
+        "the change has not ended epoch {}, and no node reports it as pending: it has expired, or \
+         been cancelled or replaced",
+        change.epoch
+    );
+    Ok(())
 }
 
 /// Says what follows if `change` removes an archive and may leave too few for pruning. The count is known

@@ -171,7 +171,7 @@ fn restored_network_abandons_an_epoch_without_blocks_after_every_node_has_entere
     assert_restores_first_epoch(&workspace, ADDED_VALIDATORS);
 }
 
-/// Returns a network whose epoch 1 has finalized no block, because validator-1 passed the producer's check,
+/// Returns a network whose epoch 1 has finalized no block, because validator-1 signed its readiness,
 /// never voted and then lost its disk. Trade `a` has settled, and `backup` has the data of epoch 0.
 fn stall_after_change_to_failed_validator() -> Workspace {
     let workspace = start_minimal_devnet();
@@ -353,8 +353,11 @@ fn new_archives_copy_the_pruned_blocks_from_former_ones_two_changes_later() {
     let (workspace, receipt) = start_devnet("--archives 2");
     workspace.wait_for_deletions(2);
     kill_nodes(&workspace, "archive-0 archive-1");
-    change_nodes(&workspace, "--add archive-2 archive-3 --remove archive-0 archive-1");
-    change_nodes(&workspace, "--rekey archive-2");
+    change_nodes(
+        &workspace,
+        "--add archive-2 archive-3 --remove archive-0 archive-1 --absent archive-2 archive-3",
+    );
+    change_nodes(&workspace, "--rekey archive-2 --absent archive-2");
     kill_nodes(&workspace, "archive-2");
     start_nodes(&workspace, "archive-0 archive-2");
     wait_until_healthy(&workspace);

@@ -130,7 +130,20 @@ impl Builder {
         let mut batches = vec![fixture.sign_batch(submitter, slot, vec![trade.clone()])];
         let mut results = fixture.create_results(vec![self.outcome]);
         let signed = self.transactions.get(parent.height.0 as usize).map(|(signed, _)| signed);
-        if let Some(signed) = signed {
+        // The block after that of a change activates it.
+        let previous =
+            parent.height.0.checked_sub(1).and_then(|index| self.transactions.get(index as usize));
+        let change = previous.and_then(|(signed, _)| match &signed.transaction.action {
+            AdminAction::ChangeNodes(change) => Some(change),
+            _ => None,
+        });
+        let activation = change.cloned().map(|change| {
+            fixture.sign_transaction(
+                AdminAction::ActivateChange { change, signatures: Vec::new() },
+                slot,
+            )
+        });
+        for signed in activation.iter().chain(signed) {
             batches.push(Batch::from_transaction(signed.clone(), slot).unwrap().into());
             results.transaction_outcomes.push(TransactionOutcome::Applied);
         }
@@ -146,10 +159,7 @@ impl Builder {
         let tree = ResultTree::new(&directory, &batches, results.into());
         let (state_root, account, proof, position) = self.commit_account(height, trade);
         let header = BlockHeader {
-            node_change: signed.and_then(|signed| match &signed.transaction.action {
-                AdminAction::ChangeNodes(change) => Some(change.compute_digest()),
-                _ => None,
-            }),
+            node_change: change.map(|change| change.compute_digest()),
             epoch: chain.epoch(),
             height,
             slot,

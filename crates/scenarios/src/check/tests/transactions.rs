@@ -18,7 +18,7 @@ fn create_admission(participant: Name) -> AdminAction {
 
 fn create_node_change() -> AdminAction {
     let removals = vec![NodeId::new(Role::Producer, 0)];
-    AdminAction::ChangeNodes(NodeChange { epoch: Epoch(0), removals, updates: Vec::new() })
+    AdminAction::ChangeNodes(NodeChange::new(Epoch(0), removals, Vec::new()))
 }
 
 /// Each action has what the chain adds to the balance of `utility-000` for it.

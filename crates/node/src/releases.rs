@@ -1,0 +1,184 @@
+//! The staged binaries of a host, and the replacement of the process by one.
+//!
+//! Every release keeps this interface: the path of a staged binary, and that `run` with `--check`
+//! prints the binary's release.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, io};
+
+use hinterland_storage::{commit_file, sync_parent};
+use hinterland_types::Release;
+
+use crate::{NodeConfig, NodeError};
+
+/// Set for a process that has replaced another. Its value is a [`Predecessor`].
+const PREDECESSOR_VARIABLE: &str = "_HINTERLAND_PREDECESSOR";
+/// Names the latest release that has stored a final block in the data directory.
+const MARKER_FILE_NAME: &str = "release";
+const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
+/// A check is repeated after this time, because the configuration may have changed.
+const CHECK_LIFETIME: Duration = Duration::from_secs(30);
+
+/// The state of the process that this one has replaced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Predecessor {
+    Starting,
+    Running,
+}
+
+impl Predecessor {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Starting => "starting",
+            Self::Running => "running",
+        }
+    }
+
+    pub fn find() -> Option<Self> {
+        let value = env::var_os(PREDECESSOR_VARIABLE)?;
+        [Self::Starting, Self::Running].into_iter().find(|state| value == state.get_name())
+    }
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct ReleaseDirectory(pub PathBuf);
+
+impl ReleaseDirectory {
+    pub fn get_binary_path(&self, release: Release) -> PathBuf {
+        self.0.join(release.to_string()).join("hinterland")
+    }
+
+    pub(crate) fn list_releases(&self) -> Vec<Release> {
+        let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        let names = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        let mut releases =
+            Vec::from_iter(names.filter(|&name| self.get_binary_path(name).is_file()));
+        releases.sort_unstable();
+        releases
+    }
+
+    /// Durably and atomically makes a copy of `binary` the staged binary of `release`.
+    pub fn stage_binary(&self, binary: &Path, release: Release) -> Result<PathBuf, NodeError> {
+        let path = self.get_binary_path(release);
+        let directory = path.parent().expect("the path has the release's directory");
+        let temporary_path = path.with_added_extension(format!("{}.tmp", std::process::id()));
+        let copy_binary = || {
+            fs::create_dir_all(directory)?;
+            fs::copy(binary, &temporary_path)?;
+            // The nodes may run as another user, whatever the umask of this one is.
+            for path in [directory, &self.0, &temporary_path] {
+                let mode = fs::metadata(path)?.mode();
+                if mode & 0o555 != 0o555 {
+                    fs::set_permissions(path, fs::Permissions::from_mode(mode | 0o555))?;
+                }
+            }
+            commit_file(&File::open(&temporary_path)?, &temporary_path, &path)?;
+            sync_parent(directory)?;
+            sync_parent(&self.0)
+        };
+        copy_binary().map_err(|cause| {
+            let _ = fs::remove_file(&temporary_path);
+            NodeError::File { path: path.clone(), cause }
+        })?;
+        Ok(path)
+    }
+
+    /// Replaces this process with the staged binary of `release`, with the same arguments. It returns
+    /// if there is none, and the process must end after an error.
+    pub(crate) fn execute_binary(
+        &self,
+        release: Release,
+        predecessor: Predecessor,
+    ) -> Result<(), NodeError> {
+        let Ok(path) = fs::canonicalize(self.get_binary_path(release)) else { return Ok(()) };
+        // The file is a binary of another release than its path names.
+        if env::current_exe().is_ok_and(|own_path| own_path == path) {
+            return Ok(());
+        }
+        let mut command = Command::new(&path);
+        command.args(env::args_os().skip(1)).env(PREDECESSOR_VARIABLE, predecessor.get_name());
+        Err(NodeError::StagedBinary { cause: command.exec(), path })
+    }
+}
+
+/// Has `binary` check the node that `run_arguments` would start, and returns the binary's release.
+pub async fn run_check(binary: &Path, run_arguments: Vec<OsString>) -> Result<Release, String> {
+    let mut command = tokio::process::Command::new(binary);
+    command.args(run_arguments).arg("--check").stdin(Stdio::null()).kill_on_drop(true);
+    let name = binary.display();
+    let output = (tokio::time::timeout(CHECK_TIMEOUT, command.output()).await)
+        .map_err(|_| format!("the check of {name} has not ended within {CHECK_TIMEOUT:?}"))?
+        .map_err(|error| format!("cannot run {name}: {error}"))?;
+    if !output.status.success() {
+        let message = String::from_utf8_lossy(&output.stderr);
+        let first_line = String::from_iter(message.lines().next().unwrap_or("").chars().take(500));
+        return Err(format!("the check of {name} has failed with {}: {first_line}", output.status));
+    }
+    let release = String::from_utf8_lossy(&output.stdout).trim().parse();
+    release.map_err(|_| format!("{name} is no Hinterland binary: its check names no release"))
+}
+
+/// The latest successful check: the file's inode and time of change, and when it passed.
+#[derive(Default)]
+pub(crate) struct StagedCheck(Option<((u64, i64, i64), Instant)>);
+
+impl StagedCheck {
+    /// Returns why this node could not switch to `release`, unless it could.
+    pub async fn check_binary(
+        &mut self,
+        directory: &ReleaseDirectory,
+        release: Release,
+    ) -> Result<(), String> {
+        if release == Release::OWN {
+            return Ok(());
+        }
+        let path = directory.get_binary_path(release);
+        let metadata = (tokio::fs::metadata(&path).await)
+            .map_err(|error| format!("{release} is not staged: {}: {error}", path.display()))?;
+        let version = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+        if self
+            .0
+            .is_some_and(|(checked, time)| checked == version && time.elapsed() < CHECK_LIFETIME)
+        {
+            return Ok(());
+        }
+        let actual = run_check(&path, env::args_os().skip(1).collect()).await?;
+        if actual != release {
+            return Err(format!("{} is a binary of {actual}; expected {release}", path.display()));
+        }
+        self.0 = Some((version, Instant::now()));
+        Ok(())
+    }
+}
+
+/// Fails if a later release than that of this binary may have changed the data directory.
+pub(crate) fn check_data_release(config: &NodeConfig) -> Result<(), NodeError> {
+    match read_marker(&config.data_directory) {
+        Some(release) if release > Release::OWN => {
+            let path = config.get_release_directory().get_binary_path(release);
+            Err(NodeError::LaterRelease { release, path })
+        }
+        _ => Ok(()),
+    }
+}
+
+fn read_marker(data_directory: &Path) -> Option<Release> {
+    fs::read_to_string(data_directory.join(MARKER_FILE_NAME)).ok()?.trim().parse().ok()
+}
+
+/// Closes the data directory to earlier releases. A release changes no stored format before this.
+pub(crate) fn store_data_release(data_directory: &Path) -> io::Result<()> {
+    if read_marker(data_directory) == Some(Release::OWN) {
+        return Ok(());
+    }
+    let path = data_directory.join(MARKER_FILE_NAME);
+    let temporary_path = path.with_added_extension("tmp");
+    fs::write(&temporary_path, format!("{}\n", Release::OWN))?;
+    commit_file(&File::open(&temporary_path)?, &temporary_path, &path)
+}
