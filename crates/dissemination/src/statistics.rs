@@ -48,6 +48,10 @@ pub struct ProducerStatistics {
     pub size_limit: usize,
     /// The bytes of the admitted batches that are not yet in the stream.
     pub queued_bytes: usize,
+    /// The confirmations in all streams that no final block has executed.
+    pub backlog_size: usize,
+    /// The recent confirmations whose counterparts are in no stream.
+    pub unmatched_count: usize,
     /// The age of the oldest admitted batch that is not executed.
     pub oldest_batch_age: Duration,
 }

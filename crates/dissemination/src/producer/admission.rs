@@ -31,8 +31,9 @@ impl Producer {
         }
         let bytes_per_s = self.quorum.get_bytes_per_s(self.stream.id);
         let capacity_bytes = BASE_WINDOW_BYTES + self.stream.estimate_batch_bytes(bytes_per_s);
-        if !self.queue.has_capacity(&batch, capacity_bytes) {
-            self.surpluses.record_refusal(context);
+        // Everyone waits for the largest signers, so their queues must outlast their clients' backoff.
+        let extra_bytes = self.unmatched.get_proportional_share(context, signer, capacity_bytes);
+        if !self.queue.has_capacity(&batch, capacity_bytes, extra_bytes) {
             context.counters.refused_batch_count += 1;
             return Err(SubmissionError::Overloaded {
                 signer,
@@ -44,9 +45,6 @@ impl Producer {
         }
         let queued = QueuedBatch { batch, admitted_at: context.now() };
         self.queue.push_batch(queued);
-        if self.may_extend_backlog(context, signer, self.get_backlog_limit(context)) {
-            self.blocked_state = None;
-        }
         Ok(())
     }
 

@@ -19,21 +19,16 @@ const BACKLOG_BLOCK_COUNT: usize = 3;
 const SIGNER_BACKLOG_PERIOD_MS: u64 = 1_000;
 /// A batch is not sent while another stream's unacknowledged copy is younger than this.
 const COPY_TIMEOUT: Duration = Duration::from_millis(500);
+/// Signers are paced for this long after the latest sign of congestion.
+const CONGESTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval at which paused signers and deferred batches get another turn.
 const DEFERRAL_TIME: Duration = Duration::from_millis(50);
-
-/// While this is unchanged, `may_extend_backlog` cannot become true for any signer.
-#[derive(PartialEq)]
-pub(super) struct BacklogState {
-    removal_count: u64,
-    backlog_limit: usize,
-    signer_limit: usize,
-}
 
 impl Producer {
     /// Returns when to call `send_due_chunks`. A queue that is due waits for an acknowledgement or a block.
     pub fn get_deadline(&self, now: Instant) -> Instant {
         let flush_at = Some(self.flush_at).filter(|&at| at > now && self.queue.ready_bytes() > 0);
-        let resume_at = self.queue.has_deferred().then_some(self.resume_at);
+        let resume_at = self.queue.has_waiting_batch().then_some(self.resume_at);
         let deadlines = [flush_at, resume_at, self.quorum.get_deadline()];
         deadlines.into_iter().flatten().fold(self.stream.next_status_at, Instant::min)
     }
@@ -43,8 +38,10 @@ impl Producer {
         self.quorum.update_if_due(context, store);
         if context.now() >= self.resume_at {
             self.resume_at = context.now() + DEFERRAL_TIME;
-            self.queue.resume_deferred();
-            self.blocked_state = None;
+            self.queue.resume_batches();
+            if self.is_congested(context) {
+                self.congested_until = context.now() + CONGESTION_TIMEOUT;
+            }
         }
         let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
         let min_bytes = if context.now() >= self.flush_at { 1 } else { run_bytes };
@@ -76,7 +73,7 @@ impl Producer {
                 }
                 let run = self.stream.write_run(context, store, batches);
                 self.pool.insert_run(context.now(), &run, true);
-                run.batches.iter().for_each(|batch| self.surpluses.record_batch(context, batch));
+                run.batches.iter().for_each(|batch| self.record_verified_copy(context, batch));
             }
             let relays = relays.get_or_insert_with(|| {
                 Relays::select(context, &self.quorum, id, &store.streams[&id])
@@ -91,20 +88,17 @@ impl Producer {
         let mut byte_count = 0;
         let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
         let backlog_limit = self.get_backlog_limit(context);
-        let state = Some(BacklogState {
-            removal_count: self.pool.removal_count(),
-            backlog_limit,
-            signer_limit: self.get_signer_backlog_limit(context),
-        });
-        if self.blocked_state == state {
-            return batches;
-        }
-        while let Some((turn, next)) = self.queue.peek_batch(|batch| {
-            self.may_extend_backlog(context, batch.signer(), backlog_limit)
-                .then(|| self.surpluses.get_excess(context, batch))
-        }) && (batches.is_empty() || byte_count + next.encoded_length() <= run_bytes)
+        let is_congested = context.now() < self.congested_until;
+        while let Some(next) = self.queue.peek_batch()
+            && (batches.is_empty() || byte_count + next.batch.encoded_length() <= run_bytes)
         {
-            let queued = self.queue.take_batch(turn);
+            if !self.may_extend_backlog(context, next.batch.signer(), backlog_limit)
+                || self.unmatched.is_ahead(context, next, is_congested)
+            {
+                self.queue.pause_signer();
+                continue;
+            }
+            let queued = self.queue.take_batch();
             if self.must_defer(context, &queued.batch, &batches) {
                 self.queue.defer_batch(queued);
             } else {
@@ -113,11 +107,15 @@ impl Producer {
                 batches.push(queued.batch);
             }
         }
-        self.blocked_state = state.filter(|_| batches.is_empty());
         batches
     }
 
-    pub(super) fn get_backlog_limit(&self, context: &Context) -> usize {
+    /// Returns whether the links or the blocks carry less than is offered.
+    fn is_congested(&self, context: &Context) -> bool {
+        self.quorum.is_saturated(context) || self.pool.size() > self.get_size_limit(context, &[])
+    }
+
+    fn get_backlog_limit(&self, context: &Context) -> usize {
         let max_block_size = context.chain.parameters().max_block_size as usize;
         (BACKLOG_BLOCK_COUNT * self.get_size_limit(context, &[])).min(2 * max_block_size)
     }
@@ -132,12 +130,7 @@ impl Producer {
     }
 
     /// A full backlog holds back neither a stream nor a signer that has less than an equal share of it.
-    pub(super) fn may_extend_backlog(
-        &self,
-        context: &Context,
-        signer: Name,
-        backlog_limit: usize,
-    ) -> bool {
+    fn may_extend_backlog(&self, context: &Context, signer: Name, backlog_limit: usize) -> bool {
         let producer_count = context.chain.count_nodes(Role::Producer);
         let own_size = self.pool.get_producer_size(self.stream.id.producer);
         let signer_share = backlog_limit / 2 / (self.pool.count_signers() + 1);

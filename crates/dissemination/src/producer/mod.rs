@@ -8,14 +8,15 @@ mod admission;
 mod built_block;
 mod flow_control;
 mod outcomes;
+mod pacing;
 mod pool;
 mod queue;
 mod quorum;
 mod selection;
 mod stream;
-mod surplus;
 #[cfg(test)]
 mod tests;
+mod unmatched;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -25,7 +26,6 @@ use hinterland_types::{
     RECENT_SIZE_COUNT, SigningKey, Slot, Transaction,
 };
 
-use self::flow_control::BacklogState;
 use self::outcomes::Outcomes;
 use self::pool::Pool;
 use self::queue::Queue;
@@ -33,7 +33,7 @@ pub(crate) use self::quorum::BASE_WINDOW_BYTES;
 use self::quorum::QuorumTracker;
 use self::selection::Selection;
 use self::stream::OwnStream;
-use self::surplus::Surpluses;
+use self::unmatched::Unmatched;
 use crate::context::Context;
 use crate::store::{ChunkStore, Run};
 use crate::{Acknowledgement, DataMessage, Item, ProducerStatistics, VerificationReport};
@@ -53,14 +53,14 @@ pub(crate) struct Producer {
     queue: Queue,
     /// When the queue is flushed although it fills no chunk.
     flush_at: Instant,
-    /// When the deferred batches get another turn.
+    /// When the paused signers and the deferred batches get another turn.
     resume_at: Instant,
-    /// The state in which no ready signer may extend the backlog. It saves a scan of them per event.
-    blocked_state: Option<BacklogState>,
+    /// Until when signers are paced, unless congestion continues.
+    congested_until: Instant,
     stream: OwnStream,
     quorum: QuorumTracker,
     pool: Pool,
-    surpluses: Surpluses,
+    unmatched: Unmatched,
     /// The latest selection, and whether it has omitted a candidate.
     selection: (Selection, bool),
     outcomes: Outcomes,
@@ -75,11 +75,11 @@ impl Producer {
             queue: Queue::default(),
             flush_at: Instant::default(),
             resume_at: Instant::default(),
-            blocked_state: None,
+            congested_until: Instant::default(),
             stream: OwnStream::new(index, stream_key, compresses_runs),
             quorum: QuorumTracker::default(),
             pool: Pool::default(),
-            surpluses: Surpluses::default(),
+            unmatched: Unmatched::default(),
             selection: Default::default(),
             outcomes: Outcomes::default(),
             recent_sizes: VecDeque::new(),
@@ -137,13 +137,17 @@ impl Producer {
             for (batch_index, &is_valid) in verdicts.iter().enumerate() {
                 if !is_valid {
                     self.pool.remove_candidate((*id, batch_index));
-                } else if let Some(batch) = self.pool.mark_verified((*id, batch_index)).cloned()
-                    && self.pool.iter_copies(&batch).filter(|(_, copy)| copy.is_verified).count()
-                        == 1
-                {
-                    self.surpluses.record_batch(context, &batch);
+                } else if let Some(batch) = self.pool.mark_verified((*id, batch_index)).cloned() {
+                    self.record_verified_copy(context, &batch);
                 }
             }
+        }
+    }
+
+    /// Counts the confirmations of `batch`, unless the pool holds an earlier verified copy.
+    fn record_verified_copy(&mut self, context: &Context, batch: &Batch) {
+        if self.pool.count_verified_copies(batch) == 1 {
+            self.unmatched.record_batch(context, batch);
         }
     }
 
@@ -170,11 +174,16 @@ impl Producer {
         }
         self.recent_sizes.push_front(header.confirmation_count);
         self.recent_sizes.truncate(RECENT_SIZE_COUNT);
+        for batch in block.batches() {
+            if self.pool.count_verified_copies(batch) == 0 {
+                self.unmatched.record_batch(context, batch);
+            }
+        }
+        self.unmatched.handle_final_block();
         self.pool.remove_final_batches(&context.chain, block);
         self.queue.remove_matching(|batch| {
             self.pool.is_executed(batch) || is_expired(&context.chain, batch, header.slot.next())
         });
-        self.surpluses.handle_final_block(context.now(), header.confirmation_count);
         self.outcomes.handle_final_block(context, block);
 
         let oldest = self.pool.iter_stream(self.stream.id, 0).next();
@@ -188,6 +197,8 @@ impl Producer {
         ProducerStatistics {
             size_limit: self.get_size_limit(context, &[]),
             queued_bytes: self.queue.byte_count(),
+            backlog_size: self.pool.size(),
+            unmatched_count: self.unmatched.count_confirmations(),
             oldest_batch_age: context.now().duration_since(oldest_admission),
         }
     }

@@ -43,7 +43,6 @@ pub(super) struct Pool {
     /// The unexpired batches of the final blocks, ordered by expiry.
     executed: BTreeSet<(Slot, BatchId)>,
     size: usize,
-    removal_count: u64,
     signer_sizes: BTreeMap<Name, usize>,
     producer_sizes: BTreeMap<ProducerIndex, usize>,
     streamed_sizes: BTreeMap<(ProducerIndex, Name), usize>,
@@ -52,10 +51,6 @@ pub(super) struct Pool {
 impl Pool {
     pub fn size(&self) -> usize {
         self.size
-    }
-
-    pub fn removal_count(&self) -> u64 {
-        self.removal_count
     }
 
     pub fn get_producer_size(&self, producer: ProducerIndex) -> usize {
@@ -94,6 +89,10 @@ impl Pool {
         let locations = self.locations.get(&batch.id()).into_iter().flatten();
         let copies = locations.map(|&location| (location, &self.candidates[&location]));
         copies.filter(move |(_, copy)| copy.batch.signature() == batch.signature())
+    }
+
+    pub fn count_verified_copies(&self, batch: &Batch) -> usize {
+        self.iter_copies(batch).filter(|(_, copy)| copy.is_verified).count()
     }
 
     /// Inserts the batches of `run` that are neither executed nor already in their stream.
@@ -150,7 +149,6 @@ impl Pool {
         }
         let size = get_size(&batch);
         self.size -= size;
-        self.removal_count += 1;
         subtract_size(&mut self.signer_sizes, batch.signer(), size);
         subtract_size(&mut self.producer_sizes, location.0.stream.producer, size);
         subtract_size(&mut self.streamed_sizes, (location.0.stream.producer, batch.signer()), size);

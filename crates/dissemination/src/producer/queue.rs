@@ -20,18 +20,18 @@ const OVERTAKEN_CAPACITY_FACTOR: usize = 4;
 
 /// What a batch reveals of the order in which its client has signed it.
 #[derive(Clone, Copy)]
-pub(super) struct SigningOrder {
-    pub expiry_slot: Slot,
-    pub nonce: Nonce,
+struct SigningOrder {
+    expiry_slot: Slot,
+    nonce: Nonce,
 }
 
 impl SigningOrder {
-    pub fn precedes(self, other: Self) -> bool {
+    fn precedes(self, other: Self) -> bool {
         (self.expiry_slot, self.nonce.get_sequence_distance(other.nonce)) < (other.expiry_slot, 0)
     }
 }
 
-pub(super) fn get_order(batch: &Batch) -> SigningOrder {
+fn get_order(batch: &Batch) -> SigningOrder {
     SigningOrder { expiry_slot: batch.expiry_slot(), nonce: batch.nonce() }
 }
 
@@ -47,13 +47,17 @@ struct SignerQueue {
     batches: VecDeque<QueuedBatch>,
     /// Includes the signer's deferred batches, as `Queue::byte_count` does.
     byte_count: usize,
+    /// The bytes of `batches`.
+    ready_bytes: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Queue {
     signers: BTreeMap<Name, SignerQueue>,
-    /// The finish tag of each signer that has a batch ready.
+    /// The finish tag of each signer that has a batch ready and is not paused.
     turns: BTreeSet<(u64, Name)>,
+    /// The signers that may not send their first batch yet.
+    paused_signers: BTreeSet<Name>,
     /// The bytes that each waiting signer would have sent so far, if they all sent at the same time.
     virtual_time: u64,
     /// The batches that have had their turn and cannot be sent yet.
@@ -61,9 +65,9 @@ pub(super) struct Queue {
     keys: BTreeSet<BatchKey>,
     byte_count: usize,
     ready_bytes: usize,
-    /// The calls of `peek_batch`, each of which may visit every signer.
+    /// The calls of `pause_signer`.
     #[cfg(test)]
-    pub scan_count: std::cell::Cell<usize>,
+    pub pause_count: usize,
 }
 
 impl Queue {
@@ -71,13 +75,14 @@ impl Queue {
         self.byte_count
     }
 
-    /// The bytes of the batches that are not deferred.
+    /// The bytes of the batches that are neither deferred nor of a paused signer.
     pub fn ready_bytes(&self) -> usize {
         self.ready_bytes
     }
 
-    pub fn has_deferred(&self) -> bool {
-        !self.deferred.is_empty()
+    /// Returns whether a batch waits for `resume_batches`.
+    pub fn has_waiting_batch(&self) -> bool {
+        !self.deferred.is_empty() || !self.paused_signers.is_empty()
     }
 
     pub fn contains_batch(&self, batch: &Batch) -> bool {
@@ -90,15 +95,21 @@ impl Queue {
     }
 
     /// Returns whether `batch` may be added. Beyond `capacity_bytes`, only a signer below an equal share
-    /// may add one, so that a flood from one does not shut out the others.
-    pub fn has_capacity(&self, batch: &Batch, mut capacity_bytes: usize) -> bool {
+    /// plus `extra_bytes` may add one, so that a flood from one does not shut out the others.
+    pub fn has_capacity(
+        &self,
+        batch: &Batch,
+        mut capacity_bytes: usize,
+        extra_bytes: usize,
+    ) -> bool {
         let queue = self.signers.get(&batch.signer());
         let newest = queue.and_then(|queue| queue.batches.back());
         if newest.is_some_and(|newest| get_order(batch).precedes(get_order(&newest.batch))) {
             capacity_bytes *= OVERTAKEN_CAPACITY_FACTOR;
         }
         let signer_bytes = queue.map_or(0, |queue| queue.byte_count);
-        let is_below_share = signer_bytes <= capacity_bytes / (self.signers.len() + 1);
+        let is_below_share =
+            signer_bytes <= capacity_bytes / (self.signers.len() + 1) + extra_bytes;
         self.byte_count < MAX_TOTAL_BYTES && (self.byte_count < capacity_bytes || is_below_share)
     }
 
@@ -117,8 +128,11 @@ impl Queue {
 
     fn make_ready(&mut self, queued: QueuedBatch) {
         let signer = queued.batch.signer();
+        self.resume_signer(signer);
         self.ready_bytes += queued.batch.encoded_length();
-        let queue = &mut self.signers.get_mut(&signer).expect("the batch is counted").batches;
+        let SignerQueue { batches: queue, ready_bytes, .. } =
+            self.signers.get_mut(&signer).expect("the batch is counted");
+        *ready_bytes += queued.batch.encoded_length();
         let order = get_order(&queued.batch);
         let mut index =
             queue.partition_point(|other| other.batch.expiry_slot() <= order.expiry_slot);
@@ -137,36 +151,41 @@ impl Queue {
         }
     }
 
-    /// Returns the turn and the batch that go next among the signers of the lowest rank. A signer
-    /// without a rank may not send.
-    pub fn peek_batch(
-        &self,
-        get_rank: impl Fn(&Batch) -> Option<u64>,
-    ) -> Option<((u64, Name), &Arc<Batch>)> {
-        #[cfg(test)]
-        self.scan_count.set(self.scan_count.get() + 1);
-        let get_batch = |(_, signer)| &self.signers[&signer].batches[0].batch;
-        let ranked = self.turns.iter().filter_map(|&turn| Some((get_rank(get_batch(turn))?, turn)));
-        let (_, turn) = ranked.clone().find(|&(rank, _)| rank == 0).or_else(|| ranked.min())?;
-        Some((turn, get_batch(turn)))
+    /// Returns the batch that goes next.
+    pub fn peek_batch(&self) -> Option<&QueuedBatch> {
+        self.turns.first().map(|(_, signer)| &self.signers[signer].batches[0])
     }
 
-    /// Takes the batch of `turn`. The caller passes it to `release_batch` or `defer_batch`.
-    pub fn take_batch(&mut self, turn: (u64, Name)) -> QueuedBatch {
-        let (_, signer) = turn;
-        self.turns.remove(&turn);
-        let queue = self.signers.get_mut(&signer).and_then(|queue| queue.batches.pop_front());
-        let queued = queue.expect("a signer with a turn has a batch");
+    /// Takes the batch of `peek_batch`. The caller passes it to `release_batch` or `defer_batch`.
+    pub fn take_batch(&mut self) -> QueuedBatch {
+        let (_, signer) = self.turns.pop_first().expect("a batch is ready");
+        let queue = self.signers.get_mut(&signer).expect("a signer with a turn has a queue");
+        let queued = queue.batches.pop_front().expect("a signer with a turn has a batch");
         let length = queued.batch.encoded_length();
+        queue.ready_bytes -= length;
         self.ready_bytes -= length;
         self.virtual_time += length.div_ceil(self.turns.len().max(1)) as u64;
-        // A signer that was passed over keeps no credit, with which it would later delay small ones.
-        let later_turns = self.turns.split_off(&turn);
-        for (_, signer) in std::mem::replace(&mut self.turns, later_turns).into_iter().chain([turn])
+        self.schedule_turn(signer);
+        queued
+    }
+
+    /// Skips the signer of `peek_batch` until `resume_batches`, or until it adds a batch. It keeps no
+    /// credit, with which it would later delay small signers.
+    pub fn pause_signer(&mut self) {
+        let (_, signer) = self.turns.pop_first().expect("a batch is ready");
+        self.ready_bytes -= self.signers[&signer].ready_bytes;
+        self.paused_signers.insert(signer);
+        #[cfg(test)]
         {
+            self.pause_count += 1;
+        }
+    }
+
+    fn resume_signer(&mut self, signer: Name) {
+        if self.paused_signers.remove(&signer) {
+            self.ready_bytes += self.signers[&signer].ready_bytes;
             self.schedule_turn(signer);
         }
-        queued
     }
 
     pub fn release_batch(&mut self, batch: &Batch) {
@@ -183,20 +202,30 @@ impl Queue {
         self.deferred.push(queued);
     }
 
-    /// Gives the deferred batches another turn.
-    pub fn resume_deferred(&mut self) {
+    /// Gives the paused signers and the deferred batches another turn.
+    pub fn resume_batches(&mut self) {
+        self.resume_signers();
         for queued in std::mem::take(&mut self.deferred) {
             self.make_ready(queued);
         }
     }
 
+    fn resume_signers(&mut self) {
+        while let Some(&signer) = self.paused_signers.first() {
+            self.resume_signer(signer);
+        }
+    }
+
+    /// Also resumes the paused signers.
     pub fn remove_matching(&mut self, must_remove: impl Fn(&Batch) -> bool) {
+        self.resume_signers();
         let mut removed: Vec<_> =
             self.deferred.extract_if(.., |queued| must_remove(&queued.batch)).collect();
         for queue in self.signers.values_mut() {
             queue.batches.retain(|queued| {
                 let is_removed = must_remove(&queued.batch);
                 if is_removed {
+                    queue.ready_bytes -= queued.batch.encoded_length();
                     self.ready_bytes -= queued.batch.encoded_length();
                     removed.push(queued.clone());
                 }

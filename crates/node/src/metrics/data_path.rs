@@ -18,6 +18,8 @@ pub(crate) struct DataPathMetrics {
     stream_unacknowledged_bytes: Family<Labels, Gauge>,
     stream_window_bytes: Family<Labels, Gauge>,
     size_limit: Gauge,
+    backlog_size: Gauge,
+    unmatched_count: Gauge,
     admission_queue_bytes: Gauge,
     oldest_batch_age_seconds: FloatGauge,
 }
@@ -59,6 +61,12 @@ impl DataPathMetrics {
                 .add("stream_window_bytes", "Limit on the bytes beyond the quorum position"),
             size_limit: builder
                 .add("block_size_limit", "Confirmations that the next own block may hold"),
+            backlog_size: builder
+                .add("backlog_confirmations", "Confirmations in all streams that are not final"),
+            unmatched_count: builder.add(
+                "unmatched_confirmations",
+                "Recent confirmations whose counterparts are in no stream",
+            ),
             admission_queue_bytes: builder
                 .add("admission_queue_bytes", "Admitted bytes that are not yet streamed"),
             oldest_batch_age_seconds: builder
@@ -88,6 +96,8 @@ impl DataPathMetrics {
         }
         if let Some(producer) = &statistics.producer {
             self.size_limit.set(producer.size_limit as u64);
+            self.backlog_size.set(producer.backlog_size as u64);
+            self.unmatched_count.set(producer.unmatched_count as u64);
             self.admission_queue_bytes.set(producer.queued_bytes as u64);
             self.oldest_batch_age_seconds.set(producer.oldest_batch_age.as_secs_f64());
         }

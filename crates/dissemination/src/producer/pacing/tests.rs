@@ -1,0 +1,164 @@
+use std::ops::Range;
+use std::sync::Arc;
+
+use hinterland_types::Slot;
+use hinterland_types::clock::Instant;
+use hinterland_types::testing::{get_utility_name, parse_name};
+
+use super::super::tests::{FIXTURE, create_context};
+use super::*;
+
+/// Returns the confirmations by `signer` of the trades `numbers` between `parties`.
+fn sign_trades(signer: u16, parties: [u16; 2], numbers: Range<usize>) -> Arc<Batch> {
+    let create_trade =
+        |number: usize| FIXTURE.create_trade(&number.to_string(), parties[0], parties[1]);
+    FIXTURE.sign_batch(get_utility_name(signer), Slot(60), numbers.map(create_trade).collect())
+}
+
+/// The streams of a network, as one producer sees them.
+struct Streams {
+    context: Context,
+    unmatched: Unmatched,
+}
+
+impl Streams {
+    /// Returns streams in which participant 0 has matched the trades `0..1_000` with 1, 2 and 3.
+    fn start() -> Self {
+        let mut streams = Self { context: create_context(), unmatched: Unmatched::default() };
+        for counterparty in 1..4 {
+            streams.record_trades(counterparty, [0, counterparty], 0..1_000);
+            streams.record_trades(0, [0, counterparty], 0..1_000);
+        }
+        streams.unmatched.handle_final_block();
+        streams
+    }
+
+    fn record_trades(&mut self, signer: u16, parties: [u16; 2], numbers: Range<usize>) {
+        for first in numbers.clone().step_by(1_000) {
+            let batch = sign_trades(signer, parties, first..numbers.end.min(first + 1_000));
+            self.unmatched.record_batch(&self.context, &batch);
+        }
+    }
+
+    fn set_time(&mut self, time_ms: u64) {
+        self.context.time.monotonic = Instant(Duration::from_millis(time_ms));
+    }
+
+    /// Returns whether the batch of 1,000 trades from `first`, admitted at time 0, waits in a congestion.
+    fn is_ahead(&self, signer: u16, parties: [u16; 2], first: usize) -> bool {
+        self.is_batch_ahead(sign_trades(signer, parties, first..first + 1_000), true)
+    }
+
+    fn is_batch_ahead(&self, batch: Arc<Batch>, is_congested: bool) -> bool {
+        let queued = QueuedBatch { batch, admitted_at: Instant::default() };
+        self.unmatched.is_ahead(&self.context, &queued, is_congested)
+    }
+}
+
+#[test]
+fn signer_is_ahead_until_its_counterparty_follows_and_only_in_a_congestion() {
+    let mut streams = Streams::start();
+    assert!(!streams.is_ahead(1, [0, 1], 1_000));
+    streams.record_trades(1, [0, 1], 1_000..4_000);
+    assert!(streams.is_ahead(1, [0, 1], 4_000));
+    assert!(!streams.is_batch_ahead(sign_trades(1, [0, 1], 4_000..5_000), false));
+    streams.record_trades(0, [0, 1], 1_000..4_000);
+    assert!(!streams.is_ahead(1, [0, 1], 4_000));
+}
+
+#[test]
+fn batch_that_matches_goes_although_its_signer_is_ahead() {
+    let mut streams = Streams::start();
+    streams.record_trades(0, [0, 1], 1_000..2_000);
+    streams.record_trades(1, [0, 1], 2_000..5_000);
+    assert_eq!([1_000, 5_000].map(|first| streams.is_ahead(1, [0, 1], first)), [false, true]);
+}
+
+#[test]
+fn agent_matches_the_confirmation_of_a_party_and_is_never_ahead() {
+    let mut streams = Streams::start();
+    streams.record_trades(1, [0, 1], 1_000..4_000);
+    let sign_as_agent = |first| {
+        let trades = sign_trades(1, [0, 1], first..first + 1_000).to_content().trades;
+        FIXTURE.sign_batch(parse_name("exchange"), Slot(60), trades)
+    };
+    for first in (1_000..9_000).step_by(1_000) {
+        streams.unmatched.record_batch(&streams.context, &sign_as_agent(first));
+    }
+    assert_eq!(streams.unmatched.count_confirmations(), 0);
+    assert!(!streams.is_batch_ahead(sign_as_agent(9_000), true));
+}
+
+#[test]
+fn counterparty_that_withholds_does_not_throttle_the_other_trades_of_a_signer() {
+    let mut streams = Streams::start();
+    for first in (0..10_000).step_by(1_000) {
+        assert!(!streams.is_ahead(1, [1, 2], first), "first is {first}");
+        streams.record_trades(1, [1, 2], first..first + 1_000);
+        streams.record_trades(2, [0, 2], first + 1_000..first + 2_000);
+        streams.unmatched.handle_final_block();
+        assert!(!streams.is_ahead(1, [0, 1], 1_000), "first is {first}");
+    }
+}
+
+#[test]
+fn counterparty_that_stops_confirming_no_longer_counts_after_a_few_blocks() {
+    let mut streams = Streams::start();
+    streams.record_trades(1, [0, 1], 1_000..4_000);
+    let count_block = |_: &usize| {
+        streams.unmatched.handle_final_block();
+        streams.is_ahead(1, [0, 1], 4_000)
+    };
+    assert!((1..10).contains(&(0..100).take_while(count_block).count()));
+}
+
+#[test]
+fn nobody_waits_for_a_silent_counterparty() {
+    let mut streams = Streams::start();
+    streams.record_trades(1, [0, 1], 1_000..4_000);
+    for (time_ms, expected) in [(1_499, true), (1_500, false)] {
+        streams.set_time(time_ms);
+        assert_eq!(streams.is_ahead(1, [0, 1], 4_000), expected, "time_ms is {time_ms}");
+    }
+}
+
+#[test]
+fn batch_waits_4_s_while_no_confirmation_of_its_signer_is_matched() {
+    let mut streams = Streams::start();
+    streams.record_trades(1, [0, 1], 1_000..4_000);
+    for (time_ms, expected) in [(3_999, true), (4_000, false)] {
+        streams.set_time(time_ms);
+        streams.record_trades(0, [0, 2], 1_000..1_001);
+        assert_eq!(streams.is_ahead(1, [0, 1], 4_000), expected, "time_ms is {time_ms}");
+    }
+}
+
+#[test]
+fn signer_near_the_quota_waits_for_a_counterparty_that_follows_even_without_congestion() {
+    let mut streams = Streams::start();
+    streams.record_trades(1, [0, 1], 1_000..140_000);
+    streams.record_trades(0, [0, 1], 1_000..10_000);
+    assert!(streams.is_batch_ahead(sign_trades(1, [0, 1], 140_000..141_000), false));
+}
+
+#[test]
+fn withheld_confirmations_count_in_a_congestion_once_they_fill_half_of_the_pool() {
+    let mut streams = Streams::start();
+    for (numbers, expected) in [(0..250_000, false), (250_000..251_000, true)] {
+        streams.record_trades(1, [1, 2], numbers);
+        streams.unmatched.handle_final_block();
+        assert_eq!(streams.is_ahead(1, [1, 2], 300_000), expected);
+        assert!(!streams.is_batch_ahead(sign_trades(1, [1, 2], 300_000..301_000), false));
+    }
+}
+
+#[test]
+fn unmatched_confirmations_are_forgotten() {
+    let mut streams = Streams::start();
+    streams.record_trades(1, [0, 1], 1_000..2_000);
+    for expected in [1_000, 0] {
+        (0..100).for_each(|_| streams.unmatched.handle_final_block());
+        assert_eq!(streams.unmatched.count_confirmations(), expected);
+    }
+    assert_eq!(streams.unmatched.totals().active_count, 0);
+}

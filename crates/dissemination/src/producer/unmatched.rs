@@ -1,0 +1,203 @@
+//! The confirmations in the streams and in recent blocks whose counterparts are in no stream yet.
+//!
+//! Each is pending, or becomes pending unless its counterpart reaches the same block. A participant's
+//! *surplus* counts those of its confirmations that their counterparties are on course to match.
+
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
+use hinterland_types::clock::Instant;
+use hinterland_types::{Batch, IdentityDigest, Intent};
+
+use crate::context::Context;
+
+/// Further confirmations are not tracked. The table then takes 50 MB.
+const MAX_UNMATCHED_COUNT: usize = 1_000_000;
+/// A confirmation is forgotten after this many final blocks, or up to `EXPIRY_PERIOD` more.
+const MAX_AGE: u32 = 120;
+const EXPIRY_PERIOD: u32 = 16;
+/// The counts of recent matches lose this fraction with each final block, so at a steady rate they are
+/// the matches of this many blocks. They do not fall while the chain stalls.
+pub(super) const RECENT_BLOCK_COUNT: usize = 4;
+/// A pair adds at most this to the surplus per recent match, and this without one. The counterparty
+/// would need over 128 blocks for any further confirmations, so it withholds them.
+const SURPLUS_PER_MATCH: usize = 32;
+const MIN_PAIR_SURPLUS: usize = 16;
+
+/// The participant indexes of a signer and its counterparty.
+type PairKey = [u32; 2];
+
+struct Confirmation {
+    pair: PairKey,
+    block_number: u32,
+}
+
+/// The confirmations of one signer for trades with one counterparty.
+#[derive(Default, Clone, Copy)]
+struct Pair {
+    unmatched_count: usize,
+    recent_match_count: usize,
+}
+
+impl Pair {
+    fn get_surplus_limit(&self) -> usize {
+        MIN_PAIR_SURPLUS + SURPLUS_PER_MATCH * self.recent_match_count
+    }
+
+    fn get_surplus(&self) -> usize {
+        self.unmatched_count.min(self.get_surplus_limit())
+    }
+}
+
+#[derive(Default, Clone, Copy)]
+pub(super) struct Participant {
+    pub surplus: usize,
+    /// Includes the confirmations that seem to be withheld, as of the latest final block.
+    pub unmatched_count: usize,
+    /// Counts the trades of which it has confirmed either the first or the second side.
+    pub recent_match_count: usize,
+    /// When its latest batch entered a stream.
+    pub streamed_at: Option<Instant>,
+    /// When a counterparty last matched one of its confirmations.
+    pub matched_at: Instant,
+}
+
+/// Sums over all participants, as of the latest final block.
+#[derive(Default, Clone, Copy)]
+pub(super) struct Totals {
+    pub surplus: usize,
+    pub recent_match_count: usize,
+    /// The participants with a surplus or a recent match.
+    pub active_count: usize,
+}
+
+/// No result depends on the order of the hash tables.
+#[derive(Default)]
+pub(super) struct Unmatched {
+    confirmations: HashMap<u64, Confirmation>,
+    pairs: HashMap<PairKey, Pair>,
+    /// By participant index.
+    participants: Vec<Participant>,
+    totals: Totals,
+    /// The number of final blocks so far.
+    block_number: u32,
+}
+
+fn get_key(identity: IdentityDigest) -> u64 {
+    identity.0 as u64
+}
+
+fn decay_count(count: &mut usize) {
+    *count -= count.div_ceil(RECENT_BLOCK_COUNT);
+}
+
+impl Unmatched {
+    pub fn count_confirmations(&self) -> usize {
+        self.confirmations.len()
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    pub fn get_participant(&self, index: usize) -> Participant {
+        self.participants.get(index).copied().unwrap_or_default()
+    }
+
+    /// Returns the participant index of the signer of the unmatched confirmation of `identity`.
+    pub fn find_signer(&self, identity: IdentityDigest) -> Option<usize> {
+        self.confirmations.get(&get_key(identity)).map(|found| found.pair[0] as usize)
+    }
+
+    /// Returns how many further confirmations with `counterparty` would add to the surplus of `signer`.
+    pub fn get_surplus_capacity(&self, signer: usize, counterparty: usize) -> usize {
+        let key = [signer as u32, counterparty as u32];
+        let pair = self.pairs.get(&key).copied().unwrap_or_default();
+        pair.get_surplus_limit() - pair.get_surplus()
+    }
+
+    /// Records a verified batch that has entered a stream or a final block for the first time.
+    pub fn record_batch(&mut self, context: &Context, batch: &Batch) {
+        let directory = &context.directory;
+        let Some(signer) = directory.find_participant_index(batch.signer()) else { return };
+        let Ok(trades) = batch.resolve_trades(&context.chain, directory) else { return };
+        self.participants.resize(directory.participants().len(), Participant::default());
+        self.participants[signer].streamed_at = Some(context.now());
+        let is_withdrawal = batch.intent() == Intent::Withdraw;
+        let has_space = self.confirmations.len() < MAX_UNMATCHED_COUNT;
+        for (trade_index, &identity) in batch.get_digests().identities.iter().enumerate() {
+            let parties = trades.get_indexes(trade_index);
+            let is_party = signer == parties.buyer || signer == parties.seller;
+            match self.confirmations.entry(get_key(identity)) {
+                Entry::Vacant(entry) if is_party && has_space && !is_withdrawal => {
+                    let counterparty = parties.buyer + parties.seller - signer;
+                    let pair = [signer as u32, counterparty as u32];
+                    entry.insert(Confirmation { pair, block_number: self.block_number });
+                    self.update_pair(pair, |pair| pair.unmatched_count += 1);
+                }
+                Entry::Occupied(entry)
+                    if (entry.get().pair[0] as usize == signer) == is_withdrawal =>
+                {
+                    let key = entry.remove().pair;
+                    let match_count = usize::from(!is_withdrawal);
+                    self.update_pair(key, |pair| {
+                        pair.unmatched_count -= 1;
+                        pair.recent_match_count += match_count;
+                    });
+                    self.participants[key[0] as usize].matched_at = context.now();
+                    for index in [key[0] as usize, signer] {
+                        self.participants[index].recent_match_count += match_count;
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    #[inline]
+    fn update_pair(&mut self, key: PairKey, update: impl FnOnce(&mut Pair)) {
+        let pair = self.pairs.entry(key).or_default();
+        let surplus = &mut self.participants[key[0] as usize].surplus;
+        *surplus -= pair.get_surplus();
+        update(pair);
+        *surplus += pair.get_surplus();
+    }
+
+    pub fn handle_final_block(&mut self) {
+        self.block_number = self.block_number.wrapping_add(1);
+        if self.block_number.is_multiple_of(EXPIRY_PERIOD) {
+            self.remove_old_confirmations();
+        }
+        for participant in &mut self.participants {
+            (participant.surplus, participant.unmatched_count) = (0, 0);
+            decay_count(&mut participant.recent_match_count);
+        }
+        self.pairs.retain(|key, pair| {
+            decay_count(&mut pair.recent_match_count);
+            let signer = &mut self.participants[key[0] as usize];
+            signer.surplus += pair.get_surplus();
+            signer.unmatched_count += pair.unmatched_count;
+            pair.unmatched_count + pair.recent_match_count > 0
+        });
+        self.totals = Totals::default();
+        for &Participant { surplus, recent_match_count, .. } in &self.participants {
+            self.totals.surplus += surplus;
+            self.totals.recent_match_count += recent_match_count;
+            self.totals.active_count += usize::from(surplus + recent_match_count > 0);
+        }
+    }
+
+    /// The caller recomputes the surpluses.
+    fn remove_old_confirmations(&mut self) {
+        self.confirmations.retain(|_, Confirmation { pair, block_number }| {
+            let is_old = self.block_number.wrapping_sub(*block_number) >= MAX_AGE;
+            if is_old {
+                self.pairs.get_mut(pair).expect("every confirmation is counted").unmatched_count -=
+                    1;
+            }
+            !is_old
+        });
+        self.confirmations.shrink_to(8 * self.confirmations.len());
+        self.pairs.shrink_to(8 * self.pairs.len());
+    }
+}
