@@ -12,6 +12,9 @@ use crate::context::Context;
 use crate::store::ChunkStore;
 use crate::{MAX_CHUNK_BYTES, MAX_RUN_CHUNKS};
 
+/// A signer may queue this many further batches whose counterparts are waiting for them.
+const MATCHING_BATCH_COUNT: usize = 4;
+
 impl Producer {
     /// The queues hold about one second of the stream.
     pub fn submit_batch(
@@ -32,7 +35,8 @@ impl Producer {
         let bytes_per_s = self.quorum.get_bytes_per_s(self.stream.id);
         let capacity_bytes = BASE_WINDOW_BYTES + self.stream.estimate_batch_bytes(bytes_per_s);
         // Everyone waits for the largest signers, so their queues must outlast their clients' backoff.
-        let extra_bytes = self.unmatched.get_proportional_share(context, signer, capacity_bytes);
+        let extra_bytes = self.unmatched.get_proportional_share(context, signer, capacity_bytes)
+            + usize::from(self.unmatched.has_counterparts(&batch)) * MATCHING_BATCH_COUNT * length;
         if !self.queue.has_capacity(&batch, capacity_bytes, extra_bytes) {
             context.counters.refused_batch_count += 1;
             return Err(SubmissionError::Overloaded {

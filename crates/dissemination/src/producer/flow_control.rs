@@ -89,9 +89,14 @@ impl Producer {
         let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
         let backlog_limit = self.get_backlog_limit(context);
         let is_congested = context.now() < self.congested_until;
-        while let Some(next) = self.queue.peek_batch()
-            && (batches.is_empty() || byte_count + next.batch.encoded_length() <= run_bytes)
-        {
+        loop {
+            if is_congested {
+                self.queue.promote_batch(|batch| self.unmatched.has_counterparts(batch));
+            }
+            let Some(next) = self.queue.peek_batch() else { break };
+            if !batches.is_empty() && byte_count + next.batch.encoded_length() > run_bytes {
+                break;
+            }
             if !self.may_extend_backlog(context, next.batch.signer(), backlog_limit)
                 || self.unmatched.is_ahead(context, next, is_congested)
             {

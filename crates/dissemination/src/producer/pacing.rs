@@ -86,6 +86,15 @@ impl Unmatched {
         self.estimate_growth(context, signer, batch, counts_withheld) > max_growth
     }
 
+    /// Returns whether the counterparts of the first, middle and last trade of `batch` are in a stream.
+    pub fn has_counterparts(&self, batch: &Batch) -> bool {
+        let identities = &batch.get_digests().identities;
+        let samples = [identities.first(), identities.get(identities.len() / 2), identities.last()];
+        samples
+            .into_iter()
+            .all(|sample| sample.is_some_and(|&identity| self.find_signer(identity).is_some()))
+    }
+
     /// Estimates what `batch` would add to the surplus of `signer`, less what it would match.
     fn estimate_growth(
         &self,

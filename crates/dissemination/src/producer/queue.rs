@@ -18,6 +18,9 @@ const MAX_TOTAL_BYTES: usize = 128 << 20;
 /// Both sides of a trade confirm in about the same order, so each gap leaves a batch of trades pending.
 const OVERTAKEN_CAPACITY_FACTOR: usize = 4;
 
+/// The number of a signer's first batches that `promote_batch` examines.
+const MAX_PROMOTION_DISTANCE: usize = 8;
+
 /// What a batch reveals of the order in which its client has signed it.
 #[derive(Clone, Copy)]
 struct SigningOrder {
@@ -154,6 +157,21 @@ impl Queue {
     /// Returns the batch that goes next.
     pub fn peek_batch(&self) -> Option<&QueuedBatch> {
         self.turns.first().map(|(_, signer)| &self.signers[signer].batches[0])
+    }
+
+    /// Moves the first batch that `is_preferred` to the front of the queue of the next signer. Only
+    /// plain confirmations change their order, so that no correction overtakes what it corrects.
+    pub fn promote_batch(&mut self, is_preferred: impl Fn(&Batch) -> bool) {
+        let Some((_, signer)) = self.turns.first() else { return };
+        let batches =
+            &mut self.signers.get_mut(signer).expect("a signer with a turn has a queue").batches;
+        let first_batches =
+            batches.iter().take(MAX_PROMOTION_DISTANCE).map(|queued| &*queued.batch);
+        let index =
+            first_batches.take_while(|batch| batch.intent().is_confirm()).position(is_preferred);
+        if let Some(queued) = index.and_then(|index| batches.remove(index)) {
+            batches.push_front(queued);
+        }
     }
 
     /// Takes the batch of `peek_batch`. The caller passes it to `release_batch` or `defer_batch`.

@@ -140,6 +140,16 @@ fn paused_signer_is_skipped_and_does_not_delay_a_small_one_once_it_is_resumed() 
 }
 
 #[test]
+fn preferred_batch_passes_up_to_seven_batches_of_its_signer() {
+    for (preferred_slot, expected_slot) in [(7, 7), (8, 0)] {
+        let mut queue = Queue::default();
+        (0..10).for_each(|index| push_batch(&mut queue, create_batch(0, 1, index)));
+        queue.promote_batch(|batch| batch.expiry_slot() == Slot(preferred_slot));
+        assert_eq!(pop_batch(&mut queue).unwrap().expiry_slot(), Slot(expected_slot));
+    }
+}
+
+#[test]
 fn extra_share_admits_a_signer_to_a_full_queue() {
     let mut queue = Queue::default();
     fill_queue(&mut queue, 0, 5);
