@@ -3,6 +3,7 @@
 
 mod api;
 mod data_directory;
+mod mirror;
 mod outbox;
 mod restore;
 mod sqlite;
@@ -16,10 +17,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use axum::serve::ListenerExt;
 use hinterland_client::{ChainReader, Client, ClientOptions, ConfigError, Credentials};
+use hinterland_provisioning::files::read_file;
 use hinterland_types::{Chain, Name, SigningKey};
 use tokio::net::TcpSocket;
 
 use self::data_directory::DataDirectory;
+use self::mirror::{DatabaseLocation, Mirror, PostgresqlServer, Scope};
 use self::outbox::Outbox;
 
 const CONNECT_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -29,7 +32,7 @@ const LISTEN_BACKLOG: u32 = 4_096;
 
 #[derive(clap::Args)]
 pub struct GatewayOptions {
-    /// The directory of the outbox and the tokens. It is created if it is absent
+    /// The directory of the outbox, the tokens and the SQLite tables. It is created if it is absent
     #[arg(long, value_name = "DIRECTORY")]
     pub data_dir: PathBuf,
     /// The address of the API, which is plain HTTP. Port 0 selects a free port
@@ -38,6 +41,24 @@ pub struct GatewayOptions {
     /// Each token's requests beyond this rate get status 429
     #[arg(long, value_name = "N", default_value = "10000")]
     pub max_requests_per_s: NonZeroU32,
+    /// The PostgreSQL database of the SQL tables, such as postgresql://USER:PASSWORD@HOST/NAME
+    /// [default: the SQLite file DIRECTORY/ledger.sqlite]
+    #[arg(long, value_name = "URL", env = "HINTERLAND_DATABASE", hide_env_values = true)]
+    pub database: Option<String>,
+    /// The PEM certificates that the database's certificate must chain to [default: the Mozilla roots]
+    #[arg(long, value_name = "FILE", requires = "database")]
+    pub database_tls_roots: Option<PathBuf>,
+}
+
+impl GatewayOptions {
+    fn locate_database(&self) -> Result<DatabaseLocation> {
+        let Some(url) = &self.database else {
+            return Ok(DatabaseLocation::Sqlite(self.data_dir.join("ledger.sqlite")));
+        };
+        let roots_pem = self.database_tls_roots.as_deref().map(read_file).transpose()?;
+        let server = PostgresqlServer::parse_url(url, roots_pem.as_deref());
+        Ok(DatabaseLocation::Postgresql(Box::new(server.context("cannot use --database")?)))
+    }
 }
 
 pub struct Member {
@@ -54,6 +75,9 @@ pub async fn run_gateway(
     client_options: ClientOptions,
     report_address: impl FnOnce(SocketAddr) -> Result<()>,
 ) -> Result<()> {
+    // The migration library would log each connection to a database.
+    log::set_max_level(log::LevelFilter::Warn);
+    let database = options.locate_database()?;
     let directory = DataDirectory::open(&options.data_dir)?;
     let name = member.name;
     let (reader, client) = loop {
@@ -70,7 +94,11 @@ pub async fn run_gateway(
         None => None,
     }
     .unzip();
-    let state = api::GatewayState::new(name, reader.clone(), outbox, options.data_dir);
+    let scope = if client.is_some() { Scope::Participant(name) } else { Scope::AllParticipants };
+    let mirror = Arc::new(Mirror::new(database, reader.clone(), name, scope));
+    let mut mirror_task = tokio::task::JoinSet::new();
+    mirror_task.spawn(mirror.clone().run());
+    let state = api::GatewayState::new(name, reader.clone(), outbox, mirror, options.data_dir);
     let router = api::create_router(state, directory.tokens.clone(), options.max_requests_per_s);
     let listener = bind_listener(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
@@ -84,6 +112,7 @@ pub async fn run_gateway(
             bail!(cause)
         }
         Some(result) = async { Some(outbox_exit?.await) } => result?.context("the outbox has failed"),
+        Some(error) = mirror_task.join_next() => Err(error?),
         result = axum::serve(listener, router) => Ok(result?),
     }
 }

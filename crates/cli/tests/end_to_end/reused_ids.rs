@@ -7,7 +7,7 @@ use hinterland_devnet::Signal;
 use hinterland_types::{QuarterHour, Timestamp};
 
 use crate::failed_fsync::compile_library;
-use crate::gateway::support::Gateway;
+use crate::gateway::support::{Gateway, format_identity};
 use crate::harness::{Output, Workspace, wait_for_value};
 
 const HEADER: &str =
@@ -118,6 +118,11 @@ fn check_corrected_row_that_was_never_sent(archive_count: usize, record_nodes: [
     assert_eq!(chain.submit("utility-001 old.csv", 1).list_results(), ["conflict"]);
     let reuse = chain.submit("utility-001 --allow-id-reuse old.csv", 0).stdout;
     assert_eq!(chain.submit("utility-000 old.csv", 0).stdout, reuse);
+    let seller = Gateway::start(&chain.workspace, "utility-001", "");
+    for start in [chain.now.0 - 8, chain.now.0 + 96].map(|index| QuarterHour(index).to_string()) {
+        let path = format!("/v1/receipts?{}&delivery_start={start}", format_identity("a"));
+        assert_eq!(seller.api.get_json(&path)["trade"]["delivery_start"], start);
+    }
     assert_eq!(chain.submit("exchange corrected.csv", 0).stdout, original);
 }
 

@@ -20,7 +20,8 @@ impl Workspace {
 
     /// Waits until every running node has the block that the output of `transaction` names.
     fn wait_for_result(&self, stdout: &str) {
-        let height = stdout.split_once("applied at height ").unwrap().1.split(':').next().unwrap();
+        let height =
+            stdout.split_once("applied at height ").unwrap().1.split([':', ',']).next().unwrap();
         self.wait_for_height(Height(height.parse().unwrap()));
     }
 

@@ -3,13 +3,16 @@
 use axum::Json;
 use axum::extract::State;
 use hinterland_client::Verified;
-use hinterland_types::{Account, Amount, ChainId, Height, Name, OpenItem, Position};
+use hinterland_types::{
+    Account, Amount, ChainId, Headroom, Height, Name, ObligationReport, OpenItem, Position,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::SharedState;
 use super::error::ApiResult;
 use super::extract::{Query, ReadPermit};
+use crate::mirror::MirrorStatus;
 use crate::outbox::{Outbox, OutboxCounts};
 
 #[derive(Deserialize, IntoParams)]
@@ -28,6 +31,7 @@ pub struct GatewayStatus {
     verified_height: Height,
     /// Null for an auditor or an operator.
     outbox: Option<OutboxCounts>,
+    mirror: MirrorStatus,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -37,6 +41,19 @@ pub struct AccountResponse {
     account: Account,
     is_suspended: bool,
     agents: Vec<Name>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct HeadroomResponse {
+    height: Height,
+    #[serde(flatten)]
+    headroom: Headroom,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct ObligationList {
+    height: Height,
+    obligations: Vec<ObligationReport>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -63,6 +80,7 @@ pub async fn get_status(State(state): SharedState) -> Json<GatewayStatus> {
         chain_id: state.reader.chain().id(),
         verified_height: state.reader.get_verified_height(),
         outbox: state.outbox.as_ref().map(Outbox::get_counts),
+        mirror: state.mirror.get_status(),
     })
 }
 
@@ -83,6 +101,37 @@ pub async fn get_account(
     let entry = entry.expect("the directory of a block lists each of its accounts");
     let (is_suspended, agents) = (entry.is_suspended, entry.agents.clone());
     Ok(Json(AccountResponse { height, account, is_suspended, agents }))
+}
+
+/// Returns how far the exposure may still rise, with the proven values that give it.
+#[utoipa::path(
+    get, path = "/v1/headroom", params(ParticipantParameters),
+    responses((status = 200, description = "The headroom", body = HeadroomResponse)),
+)]
+pub async fn get_headroom(
+    State(state): SharedState,
+    _: ReadPermit,
+    Query(parameters): Query<ParticipantParameters>,
+) -> ApiResult<Json<HeadroomResponse>> {
+    let participant = state.select_participant(parameters.participant)?;
+    let Verified { height, value: headroom } = state.reader.get_headroom(participant).await?;
+    Ok(Json(HeadroomResponse { height, headroom }))
+}
+
+/// Lists the proven obligations from settlement cycles.
+#[utoipa::path(
+    get, path = "/v1/obligations", params(ParticipantParameters),
+    responses((status = 200, description = "The obligations", body = ObligationList)),
+)]
+pub async fn list_obligations(
+    State(state): SharedState,
+    _: ReadPermit,
+    Query(parameters): Query<ParticipantParameters>,
+) -> ApiResult<Json<ObligationList>> {
+    let participant = state.select_participant(parameters.participant)?;
+    let Verified { height, value: obligations } =
+        state.reader.list_obligations(participant).await?;
+    Ok(Json(ObligationList { height, obligations }))
 }
 
 /// Returns the proven net energy per zone and quarter-hour, for deliveries from 7 days ago.

@@ -23,7 +23,7 @@ use hinterland_types::Name;
 use tokio::sync::Semaphore;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, OpenApi, Ref, Required, ResponseBuilder};
+use utoipa::openapi::{Content, OpenApi, Ref, RefOr, Required, ResponseBuilder, Schema};
 use utoipa::{OpenApi as _, PartialSchema, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -31,6 +31,7 @@ use utoipa_axum::routes;
 use self::admission::{Admission, MAX_BODY_BYTES, admit_request};
 use self::error::{ApiError, ApiResult, ErrorCode};
 use crate::data_directory::Tokens;
+use crate::mirror::Mirror;
 use crate::outbox::Outbox;
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -42,6 +43,7 @@ pub struct GatewayState {
     reader: ChainReader,
     /// Absent for an auditor or an operator.
     outbox: Option<Outbox>,
+    mirror: Arc<Mirror>,
     temporary_directory: PathBuf,
     read_permits: Arc<Semaphore>,
 }
@@ -51,10 +53,11 @@ impl GatewayState {
         name: Name,
         reader: ChainReader,
         outbox: Option<Outbox>,
+        mirror: Arc<Mirror>,
         temporary_directory: PathBuf,
     ) -> Self {
         let read_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_READS));
-        Self { name, reader, outbox, temporary_directory, read_permits }
+        Self { name, reader, outbox, mirror, temporary_directory, read_permits }
     }
 
     fn get_outbox(&self) -> ApiResult<&Outbox> {
@@ -98,10 +101,13 @@ pub fn create_router(
         .routes(routes!(submissions::list_submissions))
         .routes(routes!(submissions::get_submission))
         .routes(routes!(submissions::get_submission_receipt))
+        .routes(routes!(trades::list_results))
         .routes(routes!(trades::get_receipt))
         .routes(routes!(trades::verify_receipt))
         .routes(routes!(accounts::get_status))
         .routes(routes!(accounts::get_account))
+        .routes(routes!(accounts::get_headroom))
+        .routes(routes!(accounts::list_obligations))
         .routes(routes!(accounts::list_positions))
         .routes(routes!(accounts::list_open_items))
         .routes(routes!(statement::get_statement))
@@ -124,7 +130,12 @@ pub fn create_router(
 /// Adds what the routes have in common.
 fn complete_description(mut description: OpenApi) -> OpenApi {
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let components = description.components.get_or_insert_default();
+    components.add_security_scheme("token", bearer);
+    // `ObligationReport` adds properties to it.
+    if let Some(RefOr::T(Schema::Object(obligation))) = components.schemas.get_mut("Obligation") {
+        obligation.additional_properties = None;
+    }
     for (path, item) in &mut description.paths.paths {
         let reads = item.get.iter_mut().map(|operation| (operation, false));
         let others = item.post.iter_mut().chain(&mut item.put).chain(&mut item.delete);

@@ -4,14 +4,17 @@ use axum::Json;
 use axum::extract::State;
 use hinterland_client::TradeLookup;
 use hinterland_receipts::{ReceiptVerifier, VerifiedReceipt};
-use hinterland_types::{Height, Name, Receipt, Trade, TradeId, TradeIdentity};
+use hinterland_types::{Height, Name, QuarterHour, Receipt, Trade, TradeId, TradeIdentity};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::SharedState;
 use super::error::{ApiResult, ErrorCode};
 use super::extract::{Body, Query, ReadPermit};
+use crate::mirror::ResultRow;
 use crate::outbox::Submission;
+
+const MAX_LISTED_RESULTS: u32 = 100;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -20,12 +23,6 @@ pub struct IdentityParameters {
     buyer: Name,
     seller: Name,
     trade_id: TradeId,
-}
-
-impl From<IdentityParameters> for TradeIdentity {
-    fn from(IdentityParameters { buyer, seller, trade_id }: IdentityParameters) -> Self {
-        Self { buyer, seller, trade_id }
-    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -59,9 +56,9 @@ pub struct Verdict {
 pub async fn get_trade(
     State(state): SharedState,
     _: ReadPermit,
-    Query(parameters): Query<IdentityParameters>,
+    Query(IdentityParameters { buyer, seller, trade_id }): Query<IdentityParameters>,
 ) -> ApiResult<Json<TradeResponse>> {
-    let identity = parameters.into();
+    let identity = TradeIdentity { buyer, seller, trade_id };
     let (status, height, trade) = match state.reader.find_trade(&identity).await? {
         TradeLookup::Unknown => ("unknown".into(), None, None),
         TradeLookup::Pending => ("pending".into(), None, None),
@@ -76,22 +73,74 @@ pub async fn get_trade(
     Ok(Json(TradeResponse { status, height, trade, submissions }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ResultParameters {
+    /// Selects the results with this id, whatever their parties.
+    trade_id: Option<TradeId>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct ResultList {
+    /// The list covers the blocks up to at least this height.
+    height: Height,
+    results: Vec<ResultRow>,
+}
+
+/// Lists the latest 100 final results in the SQL tables.
+#[utoipa::path(
+    get, path = "/v1/results", params(ResultParameters),
+    responses((status = 200, description = "The results, from the latest", body = ResultList)),
+)]
+pub async fn list_results(
+    State(state): SharedState,
+    _: ReadPermit,
+    Query(ResultParameters { trade_id }): Query<ResultParameters>,
+) -> ApiResult<Json<ResultList>> {
+    let height = state.mirror.get_status().height.unwrap_or(Height(0));
+    let results = state.mirror.list_results(trade_id.as_ref(), MAX_LISTED_RESULTS).await?;
+    Ok(Json(ResultList { height, results }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReceiptParameters {
+    buyer: Name,
+    seller: Name,
+    trade_id: TradeId,
+    /// Selects one of the trades with a reused id. Only a party or an auditor gets an earlier one, if
+    /// it has settled.
+    delivery_start: Option<QuarterHour>,
+}
+
 /// Returns the receipt of the latest trade with an identity, from the network.
 #[utoipa::path(
-    get, path = "/v1/receipts", params(IdentityParameters),
+    get, path = "/v1/receipts", params(ReceiptParameters),
     responses((status = 200, description = "The receipt", body = Receipt)),
 )]
 pub async fn get_receipt(
     State(state): SharedState,
     _: ReadPermit,
-    Query(parameters): Query<IdentityParameters>,
-) -> ApiResult<Json<Box<Receipt>>> {
-    let identity = parameters.into();
-    match state.reader.find_trade(&identity).await? {
-        TradeLookup::Final(receipt) => Ok(Json(receipt)),
-        _ => Err(ErrorCode::NotFound
-            .with_message(format_args!("the nodes know no final result of trade {identity}"))),
-    }
+    Query(parameters): Query<ReceiptParameters>,
+) -> ApiResult<Json<Receipt>> {
+    let ReceiptParameters { buyer, seller, trade_id, delivery_start } = parameters;
+    let identity = TradeIdentity { buyer, seller, trade_id };
+    let latest = match state.reader.find_trade(&identity).await? {
+        TradeLookup::Final(receipt) => Some(*receipt),
+        TradeLookup::Pending | TradeLookup::Unknown => None,
+    };
+    let receipt = match delivery_start {
+        Some(start) if latest.as_ref().is_none_or(|r| r.trade.delivery_start != start) => {
+            let party = if state.name == seller { seller } else { buyer };
+            let deliveries = start..QuarterHour(start.0.saturating_add(1));
+            state.reader.find_settled_trade(party, &identity, deliveries).await?.value
+        }
+        _ => latest,
+    };
+    let message = format!("the nodes know no such result of trade {identity}");
+    receipt.map(Json).ok_or_else(|| ErrorCode::NotFound.with_message(message))
 }
 
 /// Checks a receipt file as `hinterland verify` does. It needs no network.

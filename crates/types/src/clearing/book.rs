@@ -50,6 +50,7 @@ impl Book {
 
 /// How far a participant's exposure may still rise, with the values that give it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Headroom {
     pub participant: Name,
     /// `credit_limit + collateral - exposure`. It is negative beyond the limit.

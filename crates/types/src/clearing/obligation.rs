@@ -35,6 +35,7 @@ pub struct Obligation {
 }
 
 #[derive(Debug, Display, Clone, Copy, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
 pub enum ObligationStatus {
@@ -125,6 +126,7 @@ hinterland_encoding::impl_text_schema!(ObligationReference, r"RF\d\d[0-9A-F]{6}\
 
 /// An obligation with the values that follow from it and from its participant's book.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ObligationReport {
     pub participant: Name,
     #[serde(flatten)]

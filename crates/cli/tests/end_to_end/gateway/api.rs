@@ -114,6 +114,14 @@ fn two_members_correct_settle_and_withdraw_trades_as_described() {
     buyer.send_request("DELETE", &path, &Value::Null, 404);
     assert_eq!(buyer.get_json("/v1/submissions?status=pending")["submissions"][0]["id"], 4);
     assert_eq!(buyer.get_json("/v1/status")["outbox"]["open_count"], 1);
+    let path = "/v1/results?trade_id=T-1";
+    let results = crate::harness::wait_for_value("the result's row", || {
+        Some(buyer.get_json(path)).filter(|list| list["results"] != json!([]))
+    });
+    assert_eq!(results["results"][0]["trade"], right);
+    assert_eq!(buyer.get_json("/v1/headroom")["exposure"], "168.00000");
+    workspace.apply_action(&format!("close-cycle first --value-date {day}"));
+    assert_eq!(buyer.get_json("/v1/obligations")["obligations"][0]["amount"], "168.00000");
     assert_eq!(buyer.unused_operations, BTreeSet::new());
 }
 

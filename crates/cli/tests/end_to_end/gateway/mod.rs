@@ -1,5 +1,8 @@
 //! `hinterland gateway` as a real process.
 
 mod api;
+mod databases;
+mod faults;
+mod mirror;
 mod outbox;
 pub mod support;

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
+use super::databases::*;
 use super::support::*;
 use crate::epochs::wait_until_healthy;
 use crate::harness::wait_for_value;
@@ -78,16 +79,18 @@ fn a_request_is_not_acknowledged_unless_its_sync_succeeds() {
 }
 
 #[test]
-fn abandoned_results_are_obtained_again_after_a_restore() {
+fn a_restore_reopens_the_abandoned_results_and_corrects_the_tables() {
     let workspace = start_small_devnet();
     fs::copy(workspace.resolve_path("net/genesis.json"), workspace.resolve_path("genesis.json"))
         .unwrap();
+    let server = PostgresqlServer::create();
     let create_command = |name: &str| {
         let arguments = format!("--genesis genesis.json --key net/keys/{name}.secret.json");
-        Gateway::create_command(&workspace, name, &arguments)
+        let database = if name == "auditor" { server.format_arguments() } else { String::new() };
+        Gateway::create_command(&workspace, name, &format!("{arguments} {database}"))
     };
     let start_gateway = |name| Gateway::spawn_command(&workspace, name, create_command(name));
-    let [mut agent, mut buyer] = ["exchange", "utility-000"].map(start_gateway);
+    let [mut agent, mut buyer, auditor] = ["exchange", "utility-000", "auditor"].map(start_gateway);
     let kept = agent.api.send_request("POST", "/v1/trades", &create_trade("kept", "1"), 200);
     let trades = json!(["replaced", "withdrawn"].map(|trade_id| create_trade(trade_id, "1")));
     buyer.api.send_request("POST", "/v1/trades/bulk", &trades, 202);
@@ -101,6 +104,12 @@ fn abandoned_results_are_obtained_again_after_a_restore() {
     let path = format!("/v1/trades?{}", format_identity("withdrawn"));
     buyer.api.send_request("DELETE", &path, &Value::Null, 200);
     workspace.write_file("old.json", &agent.api.get_json("/v1/submissions/2/receipt").to_string());
+
+    // Unlike the trades, this payment does not return after the restore.
+    workspace.apply_action("payment-from utility-000 500 --reference abandoned");
+    assert_tables_equal_ledger(&buyer, &Tables::Sqlite(&buyer), &["utility-000"]);
+    assert_tables_equal_ledger(&auditor, &Tables::Postgresql(&server), &PARTICIPANTS);
+    drop(auditor);
 
     workspace.run_command("devnet down --dir net", 0);
     copy_directory(&workspace, "backup", "net/data");
@@ -120,6 +129,13 @@ fn abandoned_results_are_obtained_again_after_a_restore() {
     workspace.run_command("verify --genesis genesis.json new.json", 0);
     workspace.run_command("verify --genesis genesis.json old.json", 1);
     assert_eq!(buyer.api.get_json("/v1/account")["cash_balance"], "-22.00000");
+    assert_tables_equal_ledger(&buyer, &Tables::Sqlite(&buyer), &["utility-000"]);
+    let auditor = start_gateway("auditor");
+    assert_tables_equal_ledger(&auditor, &Tables::Postgresql(&server), &PARTICIPANTS);
+    for tables in [Tables::Sqlite(&buyer), Tables::Postgresql(&server)] {
+        let rows = tables.query_rows("SELECT trade_id, result FROM results ORDER BY trade_id");
+        assert_eq!(rows, ["kept|settled", "lost|settled", "withdrawn|withdrawn"]);
+    }
     let items = buyer.api.get_json("/v1/open-items")["items"].take();
     let trades = Vec::from_iter(items.as_array().unwrap().iter().map(|item| item["trade"].clone()));
     assert_eq!(trades, [create_trade("replaced", "2.00")]);

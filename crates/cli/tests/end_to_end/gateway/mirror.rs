@@ -1,0 +1,66 @@
+//! The SQL tables.
+
+use serde_json::json;
+
+use super::databases::*;
+use super::support::*;
+use crate::harness::wait_for_value;
+
+#[test]
+fn both_databases_hold_each_kind_of_cash_entry_and_keep_text_as_text() {
+    let workspace = start_small_devnet();
+    let server = PostgresqlServer::create();
+    let auditor = Gateway::start(&workspace, "auditor", &server.format_arguments());
+    let agent = Gateway::start(&workspace, "exchange", "");
+    let trade_ids = ["'); DROP TABLE results; --", "\\N", "\\.", "é\"\\t"];
+    let mut trades = trade_ids.map(|trade_id| create_trade(trade_id, "84.21"));
+    (trades[1]["duration_min"], trades[1]["quantity_mwh"]) = (json!(60), json!("0.001"));
+    (trades[2]["seller"], trades[2]["price_per_mwh"]) = (json!("utility-002"), json!("-5.00"));
+    agent.api.send_request("POST", "/v1/trades/bulk", &json!(trades), 200);
+    workspace.run_command("keygen --role participant --output new", 0);
+    workspace.apply_action("admit new --public-key new.public.json --credit-limit 5");
+    for action in [
+        "payment-from new 7 --reference P-1",
+        "payment-to utility-001 0.01 --reference P-2",
+        &format!(
+            "close-cycle first --value-date {}",
+            &trades[0]["delivery_start"].as_str().unwrap()[..10]
+        ),
+        "payment-from utility-000 400 --reference P-3",
+        "reverse-payment-from utility-000 400 --reference P-3",
+    ] {
+        workspace.apply_action(action);
+    }
+
+    // This gateway starts after the events, and reads them from the history.
+    let buyer = Gateway::start(&workspace, "utility-000", "");
+    assert_tables_equal_ledger(&buyer, &Tables::Sqlite(&buyer), &["utility-000"]);
+    let participants = [&PARTICIPANTS[..], &["new"]].concat();
+    assert_tables_equal_ledger(&auditor, &Tables::Postgresql(&server), &participants);
+    for (gateway, tables) in
+        [(&buyer, Tables::Sqlite(&buyer)), (&auditor, Tables::Postgresql(&server))]
+    {
+        assert_eq!(
+            tables.query_rows("SELECT trade_id FROM trades ORDER BY height, leaf_index"),
+            trade_ids
+        );
+        let query = "SELECT kind FROM cash_entries WHERE participant = 'utility-000' \
+                     AND kind <> 'trade' ORDER BY height";
+        assert_eq!(tables.query_rows(query), ["obligation", "payment", "payment_reversal"]);
+        assert_eq!(tables.query_rows("SELECT count(*) FROM trades WHERE price_per_mwh > 9"), ["3"]);
+        assert_eq!(
+            gateway.api.get_json("/v1/results?trade_id=%5CN")["results"][0]["trade"],
+            trades[1]
+        );
+    }
+    auditor.api.send_request("POST", "/v1/trades", &trades[0], 403);
+
+    let mut other = Gateway::start(&workspace, "utility-001", &server.format_arguments());
+    assert!(other.wait_for_failure().contains("holds the tables of auditor"));
+    let without_roots = format!("--database {}", server.format_url());
+    let other = Gateway::start(&workspace, "utility-001", &without_roots);
+    let error = wait_for_value("the error", || {
+        other.api.get_json("/v1/status")["mirror"]["error"].as_str().map(String::from)
+    });
+    assert!(error.contains("certificate"), "{error}");
+}
