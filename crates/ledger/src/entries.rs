@@ -5,7 +5,7 @@ use std::hint::black_box;
 use foldhash::HashSet;
 use hinterland_types::{IdentityDigest, IndexEntry};
 
-use crate::request::ResolvedBatch;
+use crate::request::RequestGroup;
 
 #[derive(Clone, Copy)]
 enum EntryIndex {
@@ -34,16 +34,15 @@ impl BlockEntries {
         self.latest.resize(self.latest.len() + count, None);
     }
 
-    /// Adds the new identities of `batch`, and loads all of its identities into the cache.
-    pub fn prepare_batch(&mut self, batch: &ResolvedBatch) {
-        self.add_identities(batch.inherited_pending.len());
-        for &(identity_index, entry) in &batch.inherited_entries {
+    /// Adds the new identities of `group`, and loads all of its identities into the cache.
+    pub fn prepare_group(&mut self, group: &RequestGroup) {
+        self.add_identities(group.inherited_pending.len());
+        for &(identity_index, entry) in &group.inherited_entries {
             self.latest[identity_index] = Some(EntryIndex::Inherited(self.inherited.len() as u32));
             self.inherited.push(entry);
         }
-        for &identity_index in &batch.identity_indexes {
-            black_box(self.latest[identity_index as usize]);
-        }
+        let has_entry = |&&index: &&u32| self.latest[index as usize].is_some();
+        black_box(group.identity_indexes.iter().filter(has_entry).count());
     }
 
     /// Returns the latest final result of the identity, in this block or in an ancestor.

@@ -11,7 +11,7 @@ use crate::administration::BookingContext;
 use crate::entries::BlockEntries;
 use crate::identity_table::IdentityTable;
 use crate::parallel::Parallelism;
-use crate::request::ResolvedBatch;
+use crate::request::{RequestGroup, ResolvedBatch, iter_groups};
 use crate::rules::decide_outcome;
 use crate::state::State;
 use crate::transition::Transition;
@@ -111,6 +111,9 @@ pub(crate) fn execute_block(
         parent.check_action(chain, template.slot, rules, &transaction.action)?;
     }
     let chain = &find_child_epoch(chain, parent)?;
+    let trade_batches = batches.iter().filter(|batch| batch.transaction().is_none());
+    let trade_batches = trade_batches.map(|batch| ResolvedBatch::new(chain, parent, batch));
+    let trade_batches = trade_batches.collect::<Result<Vec<_>, _>>()?;
     let mut transition = Transition::begin(chain, parent, template.slot, rules, batches);
     let expired = &transition.entries.added;
     let booked_count: usize =
@@ -122,21 +125,17 @@ pub(crate) fn execute_block(
         OutcomeSource::Rules(history) => (Some(history), [].iter()),
         OutcomeSource::WriteSet(results) => (None, results.outcomes.iter()),
     };
-    let trade_batches = batches.iter().filter(|batch| batch.transaction().is_none());
-    let resolved_batches = trade_batches
-        .map(|batch| ResolvedBatch::new(chain, parent, history, &mut identities, batch));
+    let groups = iter_groups(&trade_batches)
+        .map(|segments| RequestGroup::new(parent, history, &mut identities, segments));
     let parallelism = Parallelism::for_block(confirmation_count);
-    parallelism.run_pipeline(resolved_batches, |batch| {
-        batch.map(|batch| {
-            transition.prepare_batch(&batch);
-            for trade_index in 0..batch.identity_indexes.len() {
-                let request = batch.get_request(trade_index);
-                let outcome = given_outcomes.next().copied();
-                let outcome = outcome.unwrap_or_else(|| decide_outcome(&transition, &request));
-                transition.apply_outcome(&request, outcome);
-            }
-        })
-    })?;
+    parallelism.run_pipeline(groups, |group| {
+        transition.prepare_group(&group);
+        group.visit_requests(|_, request| {
+            let outcome = given_outcomes.next().copied();
+            let outcome = outcome.unwrap_or_else(|| decide_outcome(&transition, request));
+            transition.apply_outcome(request, outcome);
+        });
+    });
     for batch in batches {
         let Some(transaction) = batch.transaction() else { continue };
         let context =

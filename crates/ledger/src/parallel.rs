@@ -61,18 +61,18 @@ impl Parallelism {
         }
     }
 
-    /// Calls `consume` with each of `items` until it fails. The items may be computed ahead of it.
-    /// The caller is no thread of the pool.
-    pub fn run_pipeline<T: Send, E>(
+    /// Calls `consume` with each of `items`, which may be computed ahead of it. The caller is no thread of
+    /// the pool.
+    pub fn run_pipeline<T: Send>(
         self,
         mut items: impl Iterator<Item = T> + Send,
-        consume: impl FnMut(T) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let Some(pool) = self.find_pool() else { return items.try_for_each(consume) };
+        consume: impl FnMut(T),
+    ) {
+        let Some(pool) = self.find_pool() else { return items.for_each(consume) };
         let (sender, receiver) = mpsc::channel();
         pool.in_place_scope(|scope| {
             scope.spawn(move |_| drop(items.try_for_each(|item| sender.send(item))));
-            receiver.into_iter().try_for_each(consume)
+            receiver.into_iter().for_each(consume);
         })
     }
 }

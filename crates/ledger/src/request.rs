@@ -1,10 +1,13 @@
-//! The confirmations of a batch, with what execution needs of each looked up in advance.
+//! The confirmations of a block in groups, with what execution needs of each looked up in advance.
 //!
 //! The distinct identities of a block are numbered in order of appearance. Each is looked up once in
 //! the parent's state, and what the block records under it is in arrays at that number.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::hint::black_box;
+use std::iter;
+use std::ops::Range;
 use std::sync::Arc;
 
 use hinterland_types::{
@@ -17,6 +20,10 @@ use crate::execution::History;
 use crate::identity_table::IdentityTable;
 use crate::pending::PendingIndex;
 use crate::state::State;
+
+/// The cache misses of this many confirmations overlap, and what they load stays in the processor's
+/// cache and its translation buffer until they execute.
+const GROUP_LENGTH: usize = 256;
 
 /// A well-formed confirmation with its names resolved.
 pub(crate) struct Request<'a> {
@@ -47,31 +54,70 @@ impl Request<'_> {
     }
 }
 
+/// A batch of trades with the indexes of its names in the parent's directory.
 pub(crate) struct ResolvedBatch<'a> {
     batch: &'a Arc<Batch>,
-    pub submitter: usize,
     trades: Cow<'a, ResolvedTrades>,
-    pub identity_indexes: Vec<u32>,
-    /// The parent's pending confirmation under each identity that this batch adds to the block.
-    pub inherited_pending: Vec<Option<PendingIndex>>,
-    /// The ancestors' final results under those identities, by identity index, oldest first.
-    pub inherited_entries: Vec<(usize, IndexEntry)>,
-    /// The indexes of the trades that a tombstone in the trade index refuses.
-    superseded_indexes: BTreeSet<usize>,
 }
 
 impl<'a> ResolvedBatch<'a> {
-    /// Adds the identities of `batch` to `identities`. It depends on no outcome of the block.
+    pub fn new(chain: &Chain, parent: &State, batch: &'a Arc<Batch>) -> Result<Self, BatchError> {
+        Ok(Self { batch, trades: batch.resolve_trades(chain, &parent.directory)? })
+    }
+}
+
+/// Consecutive trades of one batch, by their indexes in it.
+type Segment<'a> = (&'a ResolvedBatch<'a>, Range<usize>);
+
+/// Divides the confirmations of `batches` into groups of `GROUP_LENGTH`, and a shorter last one.
+pub(crate) fn iter_groups<'a>(
+    batches: &'a [ResolvedBatch<'a>],
+) -> impl Iterator<Item = Vec<Segment<'a>>> {
+    let mut remaining =
+        batches.iter().map(|batch| (batch, 0..batch.batch.trade_count())).peekable();
+    iter::from_fn(move || {
+        let mut segments = Vec::new();
+        let mut free_count = GROUP_LENGTH;
+        while free_count > 0
+            && let Some((batch, range)) = remaining.peek_mut()
+        {
+            let length = range.len().min(free_count);
+            segments.push((*batch, range.start..range.start + length));
+            range.start += length;
+            free_count -= length;
+            remaining.next_if(|(_, range)| range.is_empty());
+        }
+        (!segments.is_empty()).then_some(segments)
+    })
+}
+
+/// Consecutive confirmations of a block.
+pub(crate) struct RequestGroup<'a> {
+    segments: Vec<Segment<'a>>,
+    pub identity_indexes: Vec<u32>,
+    /// The parent's pending confirmation under each identity that this group adds to the block.
+    pub inherited_pending: Vec<Option<PendingIndex>>,
+    /// The ancestors' final results under those identities, by identity index, oldest first.
+    pub inherited_entries: Vec<(usize, IndexEntry)>,
+    /// The indexes in the group of the confirmations that a tombstone in the trade index refuses.
+    superseded_indexes: BTreeSet<usize>,
+}
+
+impl<'a> RequestGroup<'a> {
+    /// Adds the identities of `segments` to `identities`. It depends on no outcome of the block.
     pub fn new(
-        chain: &Chain,
         parent: &State,
         history: Option<&History>,
         identities: &mut IdentityTable<IdentityDigest>,
-        batch: &'a Arc<Batch>,
-    ) -> Result<Self, BatchError> {
-        let trades = batch.resolve_trades(chain, &parent.directory)?;
+        segments: Vec<Segment<'a>>,
+    ) -> Self {
+        let mut own_identities = Vec::with_capacity(GROUP_LENGTH);
+        for (resolved, range) in &segments {
+            own_identities
+                .extend_from_slice(&resolved.batch.get_digests().identities[range.clone()]);
+        }
         let first_new_index = identities.items().len();
-        let identity_indexes = identities.intern_identities(&batch.get_digests().identities);
+        let identity_indexes = identities.intern_identities(&own_identities);
         let new_identities = &identities.items()[first_new_index..];
         let inherited_pending = parent.pending.find_indexes(new_identities);
         // An identity that is pending has no retained final result.
@@ -79,10 +125,8 @@ impl<'a> ResolvedBatch<'a> {
         let (unmatched_indexes, unmatched): (Vec<_>, Vec<_>) =
             unmatched.map(|index| (first_new_index + index, new_identities[index])).unzip();
         let entries = history.map(|history| history.find_entries(&unmatched)).into_iter().flatten();
-        let mut resolved = Self {
-            batch,
-            submitter: trades.get_signer_index(),
-            trades,
+        let mut group = Self {
+            segments,
             identity_indexes,
             inherited_pending,
             inherited_entries: entries
@@ -91,9 +135,9 @@ impl<'a> ResolvedBatch<'a> {
             superseded_indexes: BTreeSet::new(),
         };
         if let Some(history) = history {
-            resolved.superseded_indexes = resolved.find_superseded_indexes(parent, history);
+            group.superseded_indexes = group.find_superseded_indexes(parent, history);
         }
-        Ok(resolved)
+        group
     }
 
     /// Looks up only the trades whose signer or party has tombstones in the trade index.
@@ -102,34 +146,62 @@ impl<'a> ResolvedBatch<'a> {
         if signers.is_empty() {
             return BTreeSet::new();
         }
-        let mut trade_indexes = Vec::new();
+        let mut request_indexes = Vec::new();
         let mut keys = Vec::new();
-        for (trade_index, trade_digest) in self.batch.get_digests().trades.iter().enumerate() {
-            let TradeIndexes { buyer, seller, .. } = self.trades.get_indexes(trade_index);
-            if [self.submitter, buyer, seller].iter().any(|i| signers.binary_search(i).is_ok()) {
-                keys.push(get_overflow_key(trade_digest, true));
-                if !self.batch.intent().is_correction() {
-                    keys.push(get_overflow_key(trade_digest, false));
+        self.visit_requests(|request_index, request| {
+            let TradeIndexes { buyer, seller, .. } = request.indexes;
+            if [request.submitter, buyer, seller].iter().any(|i| signers.binary_search(i).is_ok()) {
+                keys.push(get_overflow_key(request.trade_digest, true));
+                if !request.batch.intent().is_correction() {
+                    keys.push(get_overflow_key(request.trade_digest, false));
                 }
-                trade_indexes.resize(keys.len(), trade_index);
+                request_indexes.resize(keys.len(), request_index);
             }
-        }
-        history.find_tombstones(&keys).into_iter().map(|index| trade_indexes[index]).collect()
+        });
+        history.find_tombstones(&keys).into_iter().map(|index| request_indexes[index]).collect()
     }
 
+    /// Iterates over the participant index of the signer of each batch.
+    pub fn iter_submitters(&self) -> impl Iterator<Item = usize> {
+        self.segments.iter().map(|(resolved, _)| resolved.trades.get_signer_index())
+    }
+
+    /// Loads the first and the last confirmation of each batch into the processor's cache. Small batches
+    /// are too short for its own prefetcher.
+    pub fn prefetch_requests(&self) {
+        for (ResolvedBatch { batch, trades }, range) in &self.segments {
+            for index in [range.start, range.end.saturating_sub(1)].into_iter().take(range.len()) {
+                let digest = &batch.get_digests().trades[index];
+                black_box((
+                    batch.get_trade(index).duration_min,
+                    digest.0[0],
+                    trades.get_indexes(index).zone,
+                ));
+            }
+        }
+    }
+
+    /// Calls `visit` with the index in the group of each confirmation, in order.
     #[inline(always)]
-    pub fn get_request(&self, trade_index: usize) -> Request<'a> {
-        let digests = self.batch.get_digests();
-        Request {
-            batch: self.batch,
-            trade_index,
-            trade: self.batch.get_trade(trade_index),
-            identity: digests.identities[trade_index],
-            identity_index: self.identity_indexes[trade_index] as usize,
-            trade_digest: &digests.trades[trade_index],
-            submitter: self.submitter,
-            indexes: self.trades.get_indexes(trade_index),
-            has_indexed_tombstone: self.superseded_indexes.contains(&trade_index),
+    pub fn visit_requests(&self, mut visit: impl FnMut(usize, &Request<'a>)) {
+        let mut request_index = 0;
+        for &(ResolvedBatch { batch, trades }, ref range) in &self.segments {
+            let digests = batch.get_digests();
+            for trade_index in range.clone() {
+                let request = Request {
+                    batch,
+                    trade_index,
+                    trade: batch.get_trade(trade_index),
+                    identity: digests.identities[trade_index],
+                    identity_index: self.identity_indexes[request_index] as usize,
+                    trade_digest: &digests.trades[trade_index],
+                    submitter: trades.get_signer_index(),
+                    indexes: trades.get_indexes(trade_index),
+                    has_indexed_tombstone: self.superseded_indexes.contains(&request_index),
+                };
+                visit(request_index, &request);
+                request_index += 1;
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use hinterland_types::{Batch, Hash, Height, IdentityDigest, QuarterHour};
 use super::group::{BatchOrigin, PendingGroup, TradeSet};
 use super::level::Levels;
 use super::{GroupEntry, PendingIndex, PendingRecord, PendingSet, count_quota_units};
-use crate::request::{Request, ResolvedBatch};
+use crate::request::{Request, RequestGroup};
 use crate::trie::Trie;
 
 /// What the rules read of a pending confirmation.
@@ -71,15 +71,24 @@ impl<'a> PendingDraft<'a> {
         self.current.extend_from_slice(inherited);
     }
 
-    /// Adds the new identities of `batch`, and loads the confirmations that it can match into the
+    /// Adds the new identities of `group`, and loads the confirmations that it can match into the
     /// processor's cache. The misses overlap here, whereas execution would wait for each.
-    pub fn prepare_batch(&mut self, batch: &ResolvedBatch) {
-        self.add_identities(&batch.inherited_pending);
+    pub fn prepare_group(&mut self, group: &RequestGroup) {
+        self.add_identities(&group.inherited_pending);
         let indexes: Vec<_> =
-            batch.identity_indexes.iter().map(|&i| self.current[i as usize]).collect();
-        let get_digest = |&index| self.get_confirmation(index).trade_digest;
-        let digests: Vec<_> = indexes.iter().flatten().map(get_digest).collect();
-        black_box(digests.iter().fold(0, |sum, digest| sum ^ digest.0[0]));
+            group.identity_indexes.iter().map(|&i| self.current[i as usize]).collect();
+        // Without a branch, so that a misprediction does not end the overlap.
+        let mut matches = vec![PendingIndex::Added(0); indexes.len()];
+        let mut match_count = 0;
+        for index in indexes {
+            matches[match_count] = index.unwrap_or(PendingIndex::Added(0));
+            match_count += usize::from(index.is_some());
+        }
+        let read_fields = |&index| {
+            let PendingRef { submitter, trade_digest, .. } = self.get_confirmation(index);
+            submitter as u8 ^ trade_digest.0[0]
+        };
+        black_box(matches[..match_count].iter().map(read_fields).fold(0, u8::wrapping_add));
     }
 
     #[inline(always)]

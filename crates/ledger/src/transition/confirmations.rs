@@ -8,7 +8,7 @@ use hinterland_types::{
 use super::{CashAccount, Posting, Transition};
 use crate::markers::create_credit_limit_marker;
 use crate::pending::{PendingRecord, count_quota_units};
-use crate::request::{Request, ResolvedBatch};
+use crate::request::{Request, RequestGroup};
 
 impl<'a> Transition<'a> {
     /// Precedes all confirmations.
@@ -29,11 +29,12 @@ impl<'a> Transition<'a> {
         self.entries.add_identities(identities.len());
     }
 
-    /// Precedes the confirmations of `batch`.
-    pub fn prepare_batch(&mut self, batch: &ResolvedBatch) {
-        self.entries.prepare_batch(batch);
-        self.pending.prepare_batch(batch);
-        self.accounts.prefetch_accounts([batch.submitter].into_iter());
+    /// Precedes the confirmations of `group`.
+    pub fn prepare_group(&mut self, group: &RequestGroup) {
+        group.prefetch_requests();
+        self.entries.prepare_group(group);
+        self.pending.prepare_group(group);
+        self.accounts.prefetch_accounts(group.iter_submitters());
     }
 
     /// The result does not depend on the confirmation, whose units may therefore exceed the rest of
