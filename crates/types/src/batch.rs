@@ -38,7 +38,7 @@ impl BatchContent {
     /// Returns the bytes that the batch id covers.
     pub fn encode(&self) -> Vec<u8> {
         let mut output = encode(&(self.signer, self.nonce, self.expiry_slot));
-        append_packed_trades(&mut output, &self.trades);
+        append_packed_trades(&mut output, self.trades.iter().map(Trade::to_ref));
         output
     }
 }
@@ -278,6 +278,16 @@ impl Batch {
         let &Self { signer, nonce, expiry_slot, .. } = self;
         let trades = self.iter_trades().map(|trade| trade.to_trade()).collect();
         BatchContent { signer, nonce, expiry_slot, trades }
+    }
+
+    /// Returns an unsigned batch that confirms the trades at `trade_indexes`, with a nonce of zeros.
+    pub fn copy_trades(&self, trade_indexes: &[usize]) -> Self {
+        let mut content = encode(&(self.signer, Nonce::ZERO, self.expiry_slot));
+        let trades = trade_indexes.iter().map(|&index| self.get_trade(index));
+        let trades = append_packed_trades(&mut content, trades);
+        // A copy, because an allocator may keep the spare capacity of a vector that shrinks.
+        Self::from_parsed(content.to_vec(), Some(trades), Signature::ZERO)
+            .expect("a content decodes")
     }
 
     /// Returns the digests of the trades. Verification computes them, so that execution need not.

@@ -5,13 +5,16 @@
 use std::io;
 
 use borsh::BorshDeserialize;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 
 use crate::varint::{VarintReader, append_varint, decode_zigzag, encode_zigzag};
-use crate::{Name, Price, Quantity, QuarterHour, Trade, TradeId, TradeRef, append_encoding};
+use crate::{Name, Price, Quantity, QuarterHour, TradeId, TradeRef, append_encoding};
 
 /// A trade with a one-byte `trade_id` is encoded in this many bytes or more.
 pub(crate) const MIN_TRADE_BYTES: usize = 12;
+
+/// The number of names that few batches exceed.
+const TYPICAL_NAME_COUNT: usize = 50;
 
 /// A table of contents of encoded trades.
 #[derive(Debug, Clone, PartialEq)]
@@ -36,17 +39,27 @@ pub(crate) struct TradeRecord {
     price_per_mwh: Price,
 }
 
-pub(crate) fn append_packed_trades(output: &mut Vec<u8>, trades: &[Trade]) {
-    let mut name_indexes = HashMap::default();
+/// Returns the table of contents of `trades`, which is right if `output` starts with the batch's content.
+pub(crate) fn append_packed_trades<'a>(
+    output: &mut Vec<u8>,
+    trades: impl ExactSizeIterator<Item = TradeRef<'a>>,
+) -> PackedTrades {
+    let initial_length = output.len();
+    let mut name_indexes = HashMap::with_capacity(trades.len().min(TYPICAL_NAME_COUNT) + 2);
+    let mut names = Vec::new();
     append_encoding(output, &(trades.len() as u32));
-    for trade in trades {
-        let name_count = name_indexes.len() as u32;
-        let indexes = [&trade.buyer, &trade.seller, &trade.zone].map(|name| {
-            let next_index = name_indexes.len() as u32;
-            *name_indexes.entry(name).or_insert(next_index)
+    let records = Vec::from_iter(trades.map(|trade| {
+        let name_count = names.len() as u32;
+        let indexes = [trade.buyer, trade.seller, trade.zone].map(|name| {
+            *name_indexes.entry(name).or_insert_with(|| {
+                names.push(*name);
+                names.len() as u32 - 1
+            })
         });
-        append_packed_trade(output, &trade.to_ref(), indexes, name_count);
-    }
+        append_packed_trade(output, &trade, indexes, name_count)
+    }));
+    let encoded_length = output.len() - initial_length;
+    PackedTrades { names, records, encoded_length, has_minimal_varints: true }
 }
 
 /// Appends `trade` to earlier trades that have `name_count` names. Returns its record if `output` starts

@@ -9,8 +9,12 @@ use hinterland_types::{Batch, Hash, Height, IdentityDigest, QuarterHour};
 use super::group::{BatchOrigin, PendingGroup, TradeSet};
 use super::level::Levels;
 use super::{GroupEntry, PendingIndex, PendingRecord, PendingSet, count_quota_units};
+use crate::parallel::Parallelism;
 use crate::request::{Request, RequestGroup};
 use crate::trie::Trie;
+
+/// The number of new groups that a thread creates at a time, in about 0.1 ms.
+const GROUPS_PER_TASK: usize = 64;
 
 /// What the rules read of a pending confirmation.
 pub(crate) struct PendingRef<'a> {
@@ -163,26 +167,37 @@ impl<'a> PendingDraft<'a> {
     }
 
     /// Returns the set after the block at `height`.
-    pub fn commit(&self, hasher: &mut LeafHasher, height: Height) -> PendingSet {
+    pub fn commit(&self, height: Height, parallelism: Parallelism) -> PendingSet {
+        let added: Vec<_> = self.added.iter().filter(|added| !added.is_removed).collect();
+        let create_groups = || {
+            let batches = added.chunk_by(|left, right| Arc::ptr_eq(left.batch, right.batch));
+            let create_group = |added: &&[&NewPending]| {
+                let trades = added.iter().map(|added| added.trade_index as usize).collect();
+                PendingGroup::new(added[0].get_origin(height), added[0].batch.clone(), trades)
+            };
+            let groups =
+                parallelism.map_chunks(&Vec::from_iter(batches), GROUPS_PER_TASK, |batches| {
+                    Vec::from_iter(batches.iter().filter_map(create_group).map(GroupEntry::new))
+                });
+            Trie::from_sorted(&mut LeafHasher::default(), groups.into_iter().flatten().collect())
+        };
+        let update_old = || {
+            let mut levels = self.levels.clone();
+            levels.append_records(added.iter().map(|added| added.to_record(height)).collect());
+            (self.remove_matched_trades(), levels)
+        };
+        let (appended, (retained, levels)) = parallelism.run_both(create_groups, update_old);
+        PendingSet { trie: Trie::join(&mut LeafHasher::default(), retained, appended), levels }
+    }
+
+    /// Returns the parent's groups without the confirmations that the block has removed.
+    fn remove_matched_trades(&self) -> Trie<GroupEntry> {
         let removed: Vec<_> = self.levels.iter_removed(&self.parent.levels).collect();
         let removals = removed.chunk_by(|left, right| left.origin == right.origin).map(|records| {
             let trades: TradeSet = records.iter().map(|r| r.trade_index as usize).collect();
             (records[0].origin.get_key(), trades)
         });
-        let removals: Vec<_> = removals.collect();
-        let retained = self.parent.trie.update(hasher, &removals, &|old, trades| {
-            old?.get_group().remove_trades(trades).map(GroupEntry::new)
-        });
-
-        let added: Vec<_> = self.added.iter().filter(|added| !added.is_removed).collect();
-        let batches = added.chunk_by(|left, right| Arc::ptr_eq(left.batch, right.batch));
-        let groups = batches.filter_map(|added| {
-            let trades = added.iter().map(|added| added.trade_index as usize).collect();
-            PendingGroup::new(added[0].get_origin(height), added[0].batch.clone(), trades)
-        });
-        let appended = Trie::from_sorted(hasher, groups.map(GroupEntry::new).collect());
-        let mut levels = self.levels.clone();
-        levels.append_records(added.iter().map(|added| added.to_record(height)).collect());
-        PendingSet { trie: Trie::join(hasher, retained, appended), levels }
+        let (hasher, removals) = (&mut LeafHasher::default(), Vec::from_iter(removals));
+        self.parent.trie.update(hasher, &removals, &|old, trades| old?.remove_trades(trades))
     }
 }

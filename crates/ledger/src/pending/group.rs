@@ -9,8 +9,8 @@ use std::{io, iter};
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind};
 use hinterland_types::{
-    Batch, BatchContent, Confirmation, Hash, Height, MAX_BATCH_CONFIRMATIONS, Name, Nonce,
-    OpenItemCursor, QuarterHour, Signature, encode,
+    Batch, Confirmation, Hash, Height, MAX_BATCH_CONFIRMATIONS, Name, OpenItemCursor, QuarterHour,
+    encode,
 };
 
 use super::{PendingRecord, count_quota_units};
@@ -28,11 +28,17 @@ const DECODED_NAME_BYTES: usize = 32;
 pub(super) struct TradeSet([u64; MAX_BATCH_CONFIRMATIONS.div_ceil(64)]);
 
 impl TradeSet {
+    /// Returns the set of all indexes that are less than `end`.
+    fn below(end: usize) -> Self {
+        let count_bits = |word_index: usize| end.saturating_sub(64 * word_index).min(64);
+        Self(std::array::from_fn(|word_index| ((1_u128 << count_bits(word_index)) - 1) as u64))
+    }
+
     fn contains(&self, index: usize) -> bool {
         self.0[index / 64] >> (index % 64) & 1 == 1
     }
 
-    fn count_indexes(&self) -> usize {
+    pub fn count_indexes(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
@@ -100,7 +106,7 @@ pub(super) struct PendingGroup {
 impl PendingGroup {
     /// Returns the group of the `pending` trades of the executed `batch`, unless there is none.
     pub fn new(origin: BatchOrigin, batch: Arc<Batch>, pending: TradeSet) -> Option<Self> {
-        let stored = (0..batch.trade_count()).collect();
+        let stored = TradeSet::below(batch.trade_count());
         Some(Self::from_parts(origin, stored, pending, batch)?.compact_if_sparse())
     }
 
@@ -114,15 +120,15 @@ impl PendingGroup {
         Some(Self { earliest: group.find_earliest()?, ..group })
     }
 
-    /// Encodes all but the origin, with lists of indexes instead of the bitmaps.
-    pub fn encode_sparse(&self) -> Box<[u8]> {
+    /// Encodes `prefix`, and then all but the origin, with lists of indexes instead of the bitmaps.
+    pub fn encode_sparse(&self, prefix: impl BorshSerialize) -> Box<[u8]> {
         let [stored, pending] = [&self.stored, &self.pending]
             .map(|set| set.iter_indexes().map(|index| index as u16).collect::<Vec<_>>());
         // A copy, because an allocator may keep the spare capacity of a vector that shrinks.
-        encode(&(stored, pending, &self.batch)).as_slice().into()
+        encode(&(prefix, stored, pending, &self.batch)).as_slice().into()
     }
 
-    /// Panics unless `bytes` are a result of [`Self::encode_sparse`].
+    /// Panics unless `bytes` are a result of [`Self::encode_sparse`] without its prefix.
     pub fn decode_sparse(origin: BatchOrigin, bytes: &[u8]) -> Self {
         let (sets, batch): ([Vec<u16>; 2], _) =
             borsh::from_slice(bytes).expect("an encoded group decodes");
@@ -215,15 +221,8 @@ impl PendingGroup {
         if !self.is_sparse() {
             return self;
         }
-        let batch = &self.batch;
-        let trades = self.iter_pending().map(|(index, _)| batch.get_trade(index).to_trade());
-        let content = BatchContent {
-            signer: batch.signer(),
-            nonce: Nonce::ZERO,
-            expiry_slot: batch.expiry_slot(),
-            trades: trades.collect(),
-        };
-        let batch = Arc::new(Batch::new(content, Signature::ZERO));
+        let indexes = Vec::from_iter(self.iter_pending().map(|(index, _)| index));
+        let batch = Arc::new(self.batch.copy_trades(&indexes));
         Self { stored: self.pending.clone(), batch, ..self }
     }
 }

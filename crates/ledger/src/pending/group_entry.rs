@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{Hash, QuarterHour};
 
-use super::group::{BatchOrigin, PendingGroup};
+use super::group::{BatchOrigin, PendingGroup, TradeSet};
 use crate::trie::Entry;
 
 /// A group with at most this many pending trades stays encoded. Decoding adds about 1 KB to a
@@ -25,8 +25,15 @@ pub(crate) struct GroupEntry {
 #[derive(Clone)]
 enum Content {
     Decoded(Box<PendingGroup>),
-    /// The result of [`PendingGroup::encode_sparse`], which each access decodes.
+    /// The number of pending trades, the leaf, and the result of [`PendingGroup::encode_sparse`]. Any
+    /// other access decodes the group.
     Encoded(Box<[u8]>),
+}
+
+const PREFIX_LENGTH: usize = size_of::<u8>() + size_of::<Hash>();
+
+fn decode_prefix(bytes: &[u8]) -> (u8, Hash) {
+    borsh::from_slice(&bytes[..PREFIX_LENGTH]).expect("an encoded group starts with its prefix")
 }
 
 impl GroupEntry {
@@ -36,7 +43,8 @@ impl GroupEntry {
             earliest_delivery: group.earliest_delivery(),
             snapshot_length: group.encoded_length() as u32,
             content: if group.count_pending() <= MAX_ENCODED_PENDING_COUNT {
-                Content::Encoded(group.encode_sparse())
+                let leaf = group.compute_leaf(&mut LeafHasher::default());
+                Content::Encoded(group.encode_sparse((group.count_pending() as u8, leaf)))
             } else {
                 Content::Decoded(Box::new(group))
             },
@@ -46,8 +54,20 @@ impl GroupEntry {
     pub(super) fn get_group(&self) -> Cow<'_, PendingGroup> {
         match &self.content {
             Content::Decoded(group) => Cow::Borrowed(group),
-            Content::Encoded(bytes) => Cow::Owned(PendingGroup::decode_sparse(self.origin, bytes)),
+            Content::Encoded(bytes) => {
+                Cow::Owned(PendingGroup::decode_sparse(self.origin, &bytes[PREFIX_LENGTH..]))
+            }
         }
+    }
+
+    /// Returns the group without the `removed` trades, which are pending, unless none remains.
+    pub(super) fn remove_trades(&self, removed: &TradeSet) -> Option<Self> {
+        let pending_count = match &self.content {
+            Content::Decoded(group) => group.count_pending(),
+            Content::Encoded(bytes) => decode_prefix(bytes).0.into(),
+        };
+        let has_remainder = removed.count_indexes() < pending_count;
+        has_remainder.then(|| self.get_group().remove_trades(removed).map(Self::new))?
     }
 }
 
@@ -79,6 +99,9 @@ impl Entry for GroupEntry {
     }
 
     fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {
-        entries[0].get_group().compute_leaf(hasher)
+        match &entries[0].content {
+            Content::Decoded(group) => group.compute_leaf(hasher),
+            Content::Encoded(bytes) => decode_prefix(bytes).1,
+        }
     }
 }

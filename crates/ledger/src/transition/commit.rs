@@ -52,7 +52,7 @@ impl Transition<'_> {
         };
         let commit_trades = || {
             parallelism.run_both(
-                || pending.commit(&mut LeafHasher::default(), height),
+                || pending.commit(height, parallelism),
                 || {
                     let (stored, cutoff) = (&parent.accumulators, cutoffs.oldest_result);
                     let accumulators = extend_accumulators(stored, &entries.added, cutoff);
