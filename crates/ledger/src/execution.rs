@@ -70,13 +70,20 @@ pub(crate) fn reproduce_block(
     template: &BlockTemplate,
     block: &Block,
     source: &OutcomeSource,
+    min_parallel_size: usize,
 ) -> Result<Execution, InvalidBlock> {
     let mut rules_version = find_release_rules(chain, parent)?.unwrap_or(parent.rules.version);
     loop {
-        let result = execute_block(chain, parent, template, rules_version, block.batches(), source)
-            .and_then(|execution| {
-                check_header(block.header(), &execution.header).map(|()| execution)
-            });
+        let result = execute_block(
+            chain,
+            parent,
+            template,
+            rules_version,
+            block.batches(),
+            source,
+            min_parallel_size,
+        )
+        .and_then(|execution| check_header(block.header(), &execution.header).map(|()| execution));
         match rules_version.get_next() {
             Some(next_version) if result.is_err() => rules_version = next_version,
             _ => return result,
@@ -92,6 +99,7 @@ pub(crate) fn execute_block(
     rules_version: RulesVersion,
     batches: &[Arc<Batch>],
     source: &OutcomeSource,
+    min_parallel_size: usize,
 ) -> Result<Execution, InvalidBlock> {
     let confirmation_count: usize = batches.iter().map(|batch| batch.trade_count()).sum();
     if matches!(source, OutcomeSource::WriteSet(results) if results.outcomes.len() != confirmation_count)
@@ -127,7 +135,7 @@ pub(crate) fn execute_block(
     };
     let groups = iter_groups(&trade_batches)
         .map(|segments| RequestGroup::new(parent, history, &mut identities, segments));
-    let parallelism = Parallelism::for_block(confirmation_count);
+    let parallelism = Parallelism::for_block(confirmation_count, min_parallel_size);
     parallelism.run_pipeline(groups, |group| {
         transition.prepare_group(&group);
         group.visit_requests(|_, request| {

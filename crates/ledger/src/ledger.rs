@@ -10,6 +10,7 @@ use hinterland_types::{
 };
 
 use crate::execution::{Execution, History, OutcomeSource, execute_block, reproduce_block};
+use crate::parallel::MIN_PARALLEL_SIZE;
 use crate::state::State;
 use crate::validation::{PayloadValidator, check_write_set, find_release_rules};
 use crate::{ExecutionError, InvalidBlock, LedgerView};
@@ -44,6 +45,7 @@ pub struct Ledger {
     /// The execution of the latest draft. Its parent is executed.
     draft: Option<Arc<Execution>>,
     build_version: RulesVersion,
+    min_parallel_size: usize,
 }
 
 impl Ledger {
@@ -60,12 +62,18 @@ impl Ledger {
             executed: BTreeMap::new(),
             draft: None,
             build_version: RulesVersion::WITHOUT_RELEASE,
+            min_parallel_size: MIN_PARALLEL_SIZE,
         }
     }
 
     /// Builds blocks as an earlier release did, for tests of the chains that it has stored.
     pub fn set_build_version(&mut self, rules_version: RulesVersion) {
         self.build_version = rules_version;
+    }
+
+    /// Sets the `confirmation_count` from which a block executes on several threads.
+    pub fn set_min_parallel_size(&mut self, confirmation_count: usize) {
+        self.min_parallel_size = confirmation_count;
     }
 
     /// Checks every rule, batch signature and root of `block`, whose producer signature the caller
@@ -79,7 +87,15 @@ impl Ledger {
             None => {
                 let (template, parent) = self.verify_payload(block)?;
                 let source = OutcomeSource::Rules(self.get_history(template.parent.id));
-                reproduce_block(&self.finalized.chain, parent, &template, block, &source)?.into()
+                reproduce_block(
+                    &self.finalized.chain,
+                    parent,
+                    &template,
+                    block,
+                    &source,
+                    self.min_parallel_size,
+                )?
+                .into()
             }
         };
         self.executed.insert(block.id(), (block.clone(), execution));
@@ -93,7 +109,15 @@ impl Ledger {
         let (chain, batches) = (&self.finalized.chain, draft.as_block().batches());
         let rules_version = self.select_build_version(parent)?;
         let source = OutcomeSource::Rules(self.get_history(template.parent.id));
-        let execution = execute_block(chain, parent, &template, rules_version, batches, &source)?;
+        let execution = execute_block(
+            chain,
+            parent,
+            &template,
+            rules_version,
+            batches,
+            &source,
+            self.min_parallel_size,
+        )?;
         Ok(self.draft.insert(execution.into()).header.clone())
     }
 
@@ -114,7 +138,8 @@ impl Ledger {
         let (template, parent) = self.validate_payload(block)?;
         let chain = &self.finalized.chain;
         let source = OutcomeSource::WriteSet(&results);
-        let execution = reproduce_block(chain, parent, &template, block, &source)?;
+        let execution =
+            reproduce_block(chain, parent, &template, block, &source, self.min_parallel_size)?;
         check_write_set(&results, execution.tree.results())?;
         self.executed.insert(block.id(), (block.clone(), execution.into()));
         Ok(())
@@ -151,7 +176,15 @@ impl Ledger {
         };
         let batches: Vec<_> = candidates.iter().filter(is_admitted).cloned().collect();
         let source = OutcomeSource::Rules(self.get_history(template.parent.id));
-        let execution = execute_block(chain, parent, template, rules_version, &batches, &source)?;
+        let execution = execute_block(
+            chain,
+            parent,
+            template,
+            rules_version,
+            &batches,
+            &source,
+            self.min_parallel_size,
+        )?;
         let header = execution.header.clone();
         let signed_header = SignedHeader { signature: chain.sign(producer_key, &header), header };
         let block =

@@ -6,8 +6,8 @@ use std::thread;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// From this size one thread takes over 10 ms. See `journal/ledger/parallel-execution.md`.
-const MIN_PARALLEL_CONFIRMATION_COUNT: usize = 1 << 14;
+/// From this `confirmation_count` one thread takes over 10 ms. See `journal/ledger/parallel-execution.md`.
+pub(crate) const MIN_PARALLEL_SIZE: usize = 1 << 14;
 /// The rules run on one thread and take a quarter of the time, so more threads gain little.
 const MAX_THREAD_COUNT: usize = 4;
 
@@ -25,9 +25,8 @@ pub(crate) enum Parallelism {
 }
 
 impl Parallelism {
-    pub fn for_block(confirmation_count: usize) -> Self {
-        let is_large = confirmation_count >= MIN_PARALLEL_CONFIRMATION_COUNT;
-        if is_large { Self::Threads } else { Self::Sequential }
+    pub fn for_block(confirmation_count: usize, min_parallel_size: usize) -> Self {
+        if confirmation_count >= min_parallel_size { Self::Threads } else { Self::Sequential }
     }
 
     fn find_pool(self) -> Option<&'static ThreadPool> {

@@ -16,6 +16,7 @@ mod lost_blocks;
 mod memory;
 mod model;
 mod payments;
+mod preparation;
 mod quota;
 mod retired_keys;
 mod rules;

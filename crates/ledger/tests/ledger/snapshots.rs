@@ -55,6 +55,16 @@ pub fn import_snapshot(
     header: &BlockHeader,
     snapshot: &[Vec<u8>],
 ) -> Result<Ledger, SnapshotError> {
+    import_snapshot_into(harness, header, snapshot, Arc::new(MemoryIndex::default()))
+}
+
+/// `index` is empty.
+pub fn import_snapshot_into(
+    harness: &Harness,
+    header: &BlockHeader,
+    snapshot: &[Vec<u8>],
+    index: Arc<dyn TradeIndex>,
+) -> Result<Ledger, SnapshotError> {
     let chain = harness.fixture.chain.clone();
     let mut importer = SnapshotImporter::new(chain, header, Height(0), &snapshot[0])?;
     let mut entries = Vec::new();
@@ -63,7 +73,6 @@ pub fn import_snapshot(
         let chunks = importer.import_chunk(chunk_id, bytes)?;
         entries.extend(chunks.into_iter().flat_map(|chunk| chunk.entries));
     }
-    let index = Arc::new(MemoryIndex::default());
     index.insert_entries(header.height, &entries, QuarterHour(0));
     importer.finish(index)
 }
