@@ -34,6 +34,8 @@ struct Request {
     is_named: bool,
     missing_since: Instant,
     attempt_count: u32,
+    /// The most distinct origins that a demand has listed.
+    origin_count: usize,
     origin_attempt_count: usize,
     was_origin_asked_last: bool,
     /// When this member may first ask an origin.
@@ -46,6 +48,21 @@ struct Request {
     announcers: Vec<NodeId>,
     /// Every peer that has announced it. A faulty one must not get each further attempt.
     past_announcers: Vec<NodeId>,
+}
+
+impl Request {
+    /// A manifest adds its sender to the origins of a chunk. That node is asked at once if the
+    /// stream's producer, which may withhold the chunk, has not supplied it.
+    fn update_origins(&mut self, now: Instant, origins: &[NodeId]) {
+        let origin_count = origins.chunk_by(NodeId::eq).count();
+        if origin_count > self.origin_count && self.origin_attempt_count > 0 {
+            self.origin_attempt_count = 0;
+            self.was_origin_asked_last = false;
+            self.pending_peers.clear();
+            self.due_at = now;
+        }
+        self.origin_count = self.origin_count.max(origin_count);
+    }
 }
 
 /// How to obtain the items of one stream or block.
@@ -168,6 +185,7 @@ impl Fetcher {
             if std::mem::replace(&mut request.is_named, true) {
                 continue;
             }
+            request.update_origins(now, demand.origins);
             if now >= request.due_at {
                 for peer in std::mem::take(&mut request.pending_peers) {
                     self.responsive_peers.remove(&peer);

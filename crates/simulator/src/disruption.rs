@@ -45,13 +45,16 @@ impl Cluster {
         self.damage_disk(index, |disk| disk.corrupt_block(height));
     }
 
-    /// Starts the process if it has stopped, and resumes it if it is paused.
+    /// Starts the process if it has stopped, and resumes it if it is paused. The twin of an honest
+    /// node stays stopped, because [`Self::remove_fault`] has retired it.
     pub fn restore_process(&mut self, host: impl Into<HostId>) {
-        let index = self.find_host(host.into());
-        if self.hosts[index].is_responsive() {
+        let id = host.into();
+        let index = self.find_host(id);
+        let is_retired = id.is_twin && self.hosts[self.find_host(id.node.into())].is_honest;
+        if is_retired || self.hosts[index].is_responsive() {
             return;
         }
-        self.begin_disruption("restore", self.hosts[index].id);
+        self.begin_disruption("restore", id);
         let Some(process) = &mut self.hosts[index].process else {
             return self.start_process(index);
         };

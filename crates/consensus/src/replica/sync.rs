@@ -61,8 +61,11 @@ impl Replica {
     /// Continues the download of a snapshot. Returns whether the executor should wait for it.
     pub(super) fn load_snapshot(&mut self, context: &mut Context) -> bool {
         let position = self.get_position();
-        let is_busy = self.applying.is_some() || self.tasks.iter_blocks().next().is_some();
-        match self.catch_up.advance_snapshot(context, &position, is_busy) {
+        let busy_height = match self.applying {
+            Some(_) => Some(position.final_height),
+            None => self.tasks.iter_blocks().map(|block| block.height).max(),
+        };
+        match self.catch_up.advance_snapshot(context, &position, busy_height) {
             SnapshotState::Idle => false,
             SnapshotState::Loading => {
                 self.catch_up.send_requests(context, &position, None);

@@ -92,3 +92,22 @@ fn peer_beyond_its_budget_gets_no_answer_while_others_do() {
     node.run_for_ms(100);
     assert!(node.request_item(PEER, item).is_some());
 }
+
+#[test]
+fn chunk_that_its_producer_withholds_is_requested_at_once_from_the_producer_of_a_block() {
+    let mut node = TestNode::new(&FIXTURE, NodeId::new(Role::Validator, 0));
+    let mut stream = ScriptedStream::new(ProducerIndex(1), 0);
+    let withholder = stream.id().producer.into();
+    node.deliver_status(&stream);
+    let batch = create_batch(0, 1);
+    let withheld = Item::Chunk(write_run(&mut stream, &batch)[0].id());
+    node.deliver_run(&mut stream, &create_batch(1, 1));
+    node.run_for_ms(200);
+    node.take_requests();
+    while !node.take_requests().contains(&(withholder, withheld.clone())) {
+        node.run_for_ms(1);
+    }
+    node.deliver_manifest(&sign_block(1, vec![batch]), stream.id(), &[(0, 1)]);
+    node.run_for_ms(1);
+    assert_eq!(node.take_requests(), [(PRODUCER, withheld)]);
+}

@@ -340,3 +340,21 @@ fn backup_fills_the_slot_of_a_silent_primary_after_an_early_block() -> TestResul
 fn node_catches_up_soon_after_slow_transfers_and_a_lost_answer() -> TestResult {
     run_schedule(14_024_923, ScheduleOptions::default()).result
 }
+
+#[test]
+fn schedules_that_failed_after_a_restore_keep_every_promise() {
+    for (seed, prefers_restores) in [(20_200_236, false), (20_248_150, false), (20_033_245, true)] {
+        let options = ScheduleOptions { prefers_restores, ..ScheduleOptions::default() };
+        assert_eq!(run_schedule(seed, options).result, Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn twin_of_a_node_whose_fault_is_removed_never_starts_again() -> TestResult {
+    let twin = HostId { node: producer(0), is_twin: true };
+    let mut cluster = start_cluster(ClusterConfig { twins: vec![twin.node], ..create_config(4) })?;
+    cluster.remove_fault(twin.node);
+    cluster.restore_process(twin);
+    assert_eq!(cluster.get_status(twin), None);
+    Ok(())
+}

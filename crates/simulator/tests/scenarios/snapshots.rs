@@ -113,3 +113,25 @@ fn lying_and_stalling_peers_are_replaced() -> TestResult {
     assert!(false_part_count > 0);
     Ok(())
 }
+
+/// The replay takes over a minute.
+#[test]
+fn snapshot_is_installed_while_an_earlier_block_still_replays() -> TestResult {
+    let config = ClusterConfig {
+        snapshot_threshold: Some(8),
+        load: NO_LOAD,
+        overrunning_validators: vec![JOINER],
+        ..create_config(4)
+    };
+    let mut cluster =
+        start_cluster(config.with_fault([JOINER], Fault::SlowReplay(1_500 * SECOND)))?;
+    cluster.add_burst(&Market { uses_agent: true, ..Market::new(0..2, 0) }, 100);
+    cluster.run_for_ms(1_500)?;
+    cluster.pause_process(JOINER);
+    cluster.run_for_ms(10_000)?;
+    cluster.restore_process(JOINER);
+    cluster.run_for_ms(3_000)?;
+    assert_eq!(cluster.get_snapshot_count(), 1);
+    assert!(get_lag(&cluster, JOINER) <= 1, "the lag is {}", get_lag(&cluster, JOINER));
+    Ok(())
+}

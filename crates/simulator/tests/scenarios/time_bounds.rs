@@ -454,9 +454,8 @@ fn backup_fills_the_slot_of_a_mute_primary_while_the_leader_catches_up() {
 }
 
 /// `producer-0` sends no block, and its stream only to the backup. The spare nodes are connected like removed
-/// ones, and the leader's repair of that stream asks them too. Two of five seeds missed a slot.
+/// ones, and the leader's repair of that stream asks them too.
 #[test]
-#[should_panic(expected = "has no block")]
 fn backup_fills_the_slot_of_a_withholding_primary_although_removed_nodes_are_connected() {
     for seed in 0..32 {
         let mut cluster = Cluster::new(ClusterConfig {

@@ -230,9 +230,9 @@ impl CatchUp {
         &mut self,
         context: &mut Context,
         position: &Position,
-        is_executor_busy: bool,
+        busy_height: Option<Height>,
     ) -> SnapshotState {
-        self.snapshot.advance(context, &mut self.downloader, position, is_executor_busy)
+        self.snapshot.advance(context, &mut self.downloader, position, busy_height)
     }
 
     /// Returns the unverified block at `height`, and its sender.

@@ -216,13 +216,14 @@ impl SnapshotSync {
         }
     }
 
-    /// Starts, restarts or ends the download.
+    /// Starts, restarts or ends the download. The installation waits for the executor's tasks if
+    /// `busy_height` reaches the snapshot. The result of a task below it is discarded.
     pub fn advance(
         &mut self,
         context: &mut Context,
         downloader: &mut Downloader,
         position: &Position,
-        is_executor_busy: bool,
+        busy_height: Option<Height>,
     ) -> SnapshotState {
         let height = position.finalized.height;
         let is_lost = self.is_block_lost(context, downloader, height.next());
@@ -260,7 +261,9 @@ impl SnapshotSync {
                 context.emit(Action::Import(ImportTask::Discard));
                 SnapshotState::Idle
             }
-            Some(_) if attempt.parts.is_empty() && is_executor_busy => SnapshotState::Loading,
+            Some((block, _)) if attempt.parts.is_empty() && busy_height >= Some(block.height) => {
+                SnapshotState::Loading
+            }
             // Tasks run in order, so every later task finds the snapshot installed.
             Some((block, _)) if attempt.parts.is_empty() => {
                 tracing::info!(height = %block.height, "installing a snapshot");
