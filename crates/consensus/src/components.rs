@@ -88,7 +88,7 @@ impl Components {
                 context.data.set_directory(directory.clone());
                 replica.handle_published(height, directory);
             }
-            Event::NextBlockRead(finalized) => replica.handle_next_block(context, *finalized),
+            Event::NextBlockRead(synced) => replica.handle_next_block(context, synced),
             Event::BlocksMissing { heights } => replica.handle_missing_blocks(context, heights),
             Event::Imported(request, result) => replica.handle_imported(context, request, result),
             Event::Served { peer, byte_count } => replica.handle_served(context, peer, byte_count),

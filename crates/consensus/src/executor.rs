@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use hinterland_ledger::{BlockTemplate, ExecutionError, Ledger, LedgerView};
 use hinterland_types::{
-    Batch, Block, BlockHeader, BlockId, BlockResults, Chain, Draft, FinalityProof, FinalizedBlock,
+    Batch, Block, BlockHeader, BlockId, Chain, Draft, FinalityProof, FinalizedBlock,
     IndexEntry, ResultTree, SigningKey,
 };
 
 use crate::history::import_chunk_answer;
 use crate::snapshot::Import;
-use crate::{Event, ImportOutput, ImportTask, SnapshotPart, SnapshotRequest, SnapshotStore};
+use crate::{
+    Event, ImportOutput, ImportTask, SnapshotPart, SnapshotRequest, SnapshotStore, SyncedBlock,
+};
 
 #[derive(Debug, Clone)]
 pub enum Task {
@@ -18,10 +20,11 @@ pub enum Task {
     Replay(Arc<Block>),
     /// Executes the draft of a block, so that the replay of that block need not.
     ExecuteDraft(Draft),
-    /// Applies the write set of a block that is proven final.
+    /// Applies the write set of a block that is proven final. `held_block` is that block, if the node
+    /// has it already.
     Apply {
-        block: Arc<Block>,
-        results: Arc<BlockResults>,
+        synced: Arc<SyncedBlock>,
+        held_block: Option<Arc<Block>>,
     },
     Build {
         template: BlockTemplate,
@@ -67,6 +70,10 @@ pub enum ExecutionReport {
     Applied {
         block: Arc<Block>,
         result: Result<(), ExecutionError>,
+    },
+    /// The block of a [`Task::Apply`] does not decode.
+    Undecodable {
+        reason: String,
     },
     Built {
         template: BlockTemplate,
@@ -150,6 +157,7 @@ impl Executor {
                     *result = Err(ExecutionError::UnknownParent { parent_id: template.parent.id });
                 }
             }
+            ExecutionReport::Undecodable { .. } => {}
         }
         report
     }
@@ -183,9 +191,13 @@ impl Executor {
                 let result = self.ledger.execute_draft(&draft).map(Box::new);
                 ExecutionReport::DraftExecuted { draft, result }
             }
-            Task::Apply { block, results } => {
-                ExecutionReport::Applied { result: self.ledger.apply_block(&block, results), block }
-            }
+            Task::Apply { synced, held_block } => match synced.decode(held_block) {
+                Ok(FinalizedBlock { block, results, .. }) => {
+                    let result = self.ledger.apply_block(&block, results);
+                    ExecutionReport::Applied { block, result }
+                }
+                Err(error) => ExecutionReport::Undecodable { reason: error.to_string() },
+            },
             Task::Build { template, candidates } => {
                 let key = self.producer_key.as_ref().expect("only a producer builds blocks");
                 let result = self.ledger.build_block(&template, &candidates, key);

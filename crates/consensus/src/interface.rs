@@ -6,13 +6,13 @@ use std::sync::Arc;
 use hinterland_dissemination::{Statistics, VerificationReport, VerificationTask};
 use hinterland_types::{
     ArchivedHeights, Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof,
-    FinalizedBlock, Hash, Height, NodeId, NodeKeys, NodeStatus, Nonce, PendingChange,
+    Hash, Height, NodeId, NodeKeys, NodeStatus, Nonce, PendingChange,
     ReadinessSignature, Regions, Restore, SafetyRecord, SubmissionError,
 };
 
 use crate::{
     Decision, ExecutionReport, ImportResult, ImportTask, Instant, Message, SnapshotRequest,
-    SyncOrder, Task, Time,
+    SyncKind, SyncedBlock, Task, Time,
 };
 
 /// What a node starts from.
@@ -78,7 +78,7 @@ pub enum Event {
         heights: RangeInclusive<Height>,
     },
     /// The store holds the block after the published one, because a start has stopped at a gap below it.
-    NextBlockRead(Box<FinalizedBlock>),
+    NextBlockRead(Arc<SyncedBlock>),
     /// The answer of an [`Action::ServeFinalized`] or [`Action::ServeSnapshot`] is about to be sent.
     Served {
         peer: NodeId,
@@ -131,13 +131,13 @@ pub enum Action {
     /// Appends a block that the proof of a later `Task::Finalize` names. The sync of that proof covers it.
     AppendDescendant(Arc<Block>),
     /// Sends `peer` one [`Message::FinalizedBlocks`] with consecutive linked blocks from
-    /// `first_height`: at most `max_count`, and no more once they exceed
-    /// [`crate::SYNC_RESPONSE_BYTES`]. It reports [`Event::Served`], or drops the action when it is busy.
+    /// `first_height`: at most `max_count`, and no more than one answer holds.
+    /// It reports [`Event::Served`], or drops the action when it is busy.
     ServeFinalized {
         peer: NodeId,
         first_height: Height,
         max_count: u32,
-        order: SyncOrder,
+        kind: SyncKind,
     },
     /// Sends `peer` one [`Message::Snapshot`], and reports or drops it likewise.
     ServeSnapshot {
@@ -147,7 +147,7 @@ pub enum Action {
     /// Stores the descending blocks for an [`Event::BlocksMissing`], as far as they verify and are
     /// linked. The driver may drop the action when it is busy.
     RepairBlocks {
-        blocks: Vec<FinalizedBlock>,
+        blocks: Vec<Arc<SyncedBlock>>,
         directory: Arc<Directory>,
     },
     /// `archive` has just stated that it durably holds the blocks at `heights`.

@@ -49,6 +49,7 @@ mod node;
 mod producer;
 mod replica;
 mod snapshot;
+mod synced_block;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -64,6 +65,7 @@ pub use interface::*;
 pub use item::*;
 pub use message::*;
 pub use node::Node;
-pub use replica::{SyncItem, SyncOrder, SyncProgress, SyncStatus};
+pub use replica::{SyncItem, SyncKind, SyncProgress, SyncStatus};
 pub use snapshot::*;
+pub use synced_block::{SYNC_RESPONSE_CONFIRMATIONS, SyncedBlock};
 pub use timing::Timing;

@@ -6,13 +6,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_dissemination::{DataMessage, TrafficClass};
 use hinterland_types::{
     AggregateSignature, ArchivedHeights, Block, BlockHeader, BlockId, BlockRef, Epoch, EpochProof,
-    Evidence, FinalizedBlock, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, ProducerIndex,
+    Evidence, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, ProducerIndex,
     QuorumCertificate, ReadinessSignature, Signable, Signature, SignatureShare, SignedHeader,
     SignedProposal, Slot, Term, TimeoutCertificate, Timestamp, View, Vote,
 };
 
 use crate::{
-    EndorsedItem, SnapshotPart, SnapshotRequest, SyncItem, SyncOrder, SyncProgress, SyncStatus,
+    EndorsedItem, SnapshotPart, SnapshotRequest, SyncItem, SyncKind, SyncProgress, SyncStatus,
+    SyncedBlock,
 };
 
 /// The size at which a [`Message::FinalizedBlocks`] takes no further block.
@@ -75,9 +76,9 @@ pub enum Message {
     SyncRequest {
         first_height: Height,
         max_count: u32,
-        order: SyncOrder,
+        kind: SyncKind,
     },
-    FinalizedBlocks(Vec<FinalizedBlock>),
+    FinalizedBlocks(Vec<Arc<SyncedBlock>>),
     Evidence(Evidence),
     SnapshotRequest(SnapshotRequest),
     /// The answer to `request`. `None` if the sender lacks the part.

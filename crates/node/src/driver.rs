@@ -176,8 +176,8 @@ impl Dispatcher {
             }
             Action::StoreBlock(block) => self.writes.push_write(Write::Block(block)),
             Action::AppendDescendant(block) => self.writes.push_write(Write::Descendant(block)),
-            Action::ServeFinalized { peer, first_height, max_count, order } => {
-                self.sync_server.serve_blocks(peer, first_height, max_count, order);
+            Action::ServeFinalized { peer, first_height, max_count, kind } => {
+                self.sync_server.serve_blocks(peer, first_height, max_count, kind);
             }
             Action::ServeSnapshot { peer, request } => {
                 self.sync_server.serve_snapshot(peer, request);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hinterland_consensus::{HistoryStore, Publication};
+use hinterland_consensus::{HistoryStore, Publication, SyncedBlock};
 use hinterland_ledger::{ChunkId, Ledger};
 use hinterland_storage::{
     CheckpointWriter, RestoredState, SnapshotReader, StateDirectory, StorageError, StoreReader,
@@ -31,6 +31,11 @@ impl HistoryStore for DiskHistory {
 
     fn read_finalized(&self, height: Height) -> Result<Option<FinalizedBlock>> {
         ignore_corruption(self.log.read_finalized(height))
+    }
+
+    fn read_synced(&self, height: Height, includes_block: bool) -> Result<Option<SyncedBlock>> {
+        let parts = ignore_corruption(self.log.read_packed(height, includes_block))?;
+        Ok(parts.map(|(block, results, proof)| SyncedBlock::new(block, &results, proof)))
     }
 
     fn is_linked(&self, height: Height) -> bool {

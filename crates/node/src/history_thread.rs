@@ -6,15 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use hinterland_consensus::{Event, select_verified_blocks};
+use hinterland_consensus::{Event, SyncedBlock, select_verified_blocks};
 use hinterland_history::{
     BlockMap, Fork, History, HistoryAction, ImportedIndex, Observation, Retention,
 };
 use hinterland_ledger::LedgerView;
 use hinterland_storage::{StateDirectory, StorageError, Store, StoreReader, ignore_corruption};
 use hinterland_types::{
-    ArchivedHeights, BlockRef, Chain, Directory, EpochRegistry, FinalizedBlock, Height, LostBlocks,
-    NodeId, clock,
+    ArchivedHeights, BlockRef, Chain, Directory, EpochRegistry, Height, LostBlocks, NodeId, clock,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -54,7 +53,7 @@ pub(crate) enum HistoryInput {
     },
     /// The permit keeps the next answer out of the queues until this one is durable.
     Answer {
-        blocks: Vec<FinalizedBlock>,
+        blocks: Vec<Arc<SyncedBlock>>,
         directory: Arc<Directory>,
         permit: OwnedSemaphorePermit,
     },
@@ -96,7 +95,7 @@ impl HistoryQueue {
     }
 
     /// Discards `blocks` while an earlier answer is being verified or stored.
-    pub fn push_answer(&self, blocks: Vec<FinalizedBlock>, directory: Arc<Directory>) {
+    pub fn push_answer(&self, blocks: Vec<Arc<SyncedBlock>>, directory: Arc<Directory>) {
         if let Ok(permit) = self.answer_permits.clone().try_acquire_owned() {
             self.push_input(HistoryInput::Answer { blocks, directory, permit });
         }
@@ -201,7 +200,8 @@ impl HistoryThread {
             }
             HistoryInput::NextBlockStored(height) => {
                 if let Some(finalized) = ignore_corruption(self.log.read_finalized(height))? {
-                    self.inbox.push_event(Event::NextBlockRead(finalized.into()));
+                    self.inbox
+                        .push_event(Event::NextBlockRead(SyncedBlock::from(&finalized).into()));
                 }
             }
             HistoryInput::Statement { archive, heights, received_at } => {
@@ -211,7 +211,7 @@ impl HistoryThread {
             HistoryInput::Repaired => self.is_repairing = false,
             HistoryInput::Stop => {}
             HistoryInput::Answer { blocks, directory, permit } => {
-                let blocks = select_verified_blocks(&self.epochs.get_chain(), &directory, blocks);
+                let blocks = select_verified_blocks(&self.epochs.get_chain(), &directory, &blocks);
                 let map = self.log.get_block_map();
                 let repair =
                     self.run_step(&map, |history, view| history.select_repair(view, blocks))?;

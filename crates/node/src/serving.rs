@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hinterland_api::contain_panic;
 use hinterland_consensus::{
-    Message, SYNC_RESPONSE_BYTES, SnapshotRequest, SyncOrder, answer_snapshot_request,
+    Message, SYNC_RESPONSE_BYTES, SnapshotRequest, SyncKind, answer_snapshot_request,
     answer_sync_request, create_served_event,
 };
 use hinterland_network::Lane;
@@ -66,11 +66,11 @@ impl SyncServer {
         peer: NodeId,
         first_height: Height,
         max_count: u32,
-        order: SyncOrder,
+        kind: SyncKind,
     ) {
         let history = self.create_history();
         self.serve_request(peer, move || {
-            answer_sync_request(&history, first_height, max_count, order)
+            answer_sync_request(&history, first_height, max_count, kind)
         });
     }
 

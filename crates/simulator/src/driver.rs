@@ -253,12 +253,12 @@ impl Cluster {
                 disk.append_record(Record::Safety(Box::new(record)));
                 self.sync_disk(index, Some(Event::Persisted { sequence }));
             }
-            Action::ServeFinalized { peer, first_height, max_count, order } => {
-                let Ok(message) = answer_sync_request(disk, first_height, max_count, order);
+            Action::ServeFinalized { peer, first_height, max_count, kind } => {
+                let Ok(message) = answer_sync_request(disk, first_height, max_count, kind);
                 if let Message::FinalizedBlocks(blocks) = &message {
-                    blocks
-                        .iter()
-                        .try_for_each(|block| self.checker.check_served_block(host, block))?;
+                    blocks.iter().try_for_each(|block| {
+                        self.checker.check_served_block(host, block.proof.header())
+                    })?;
                 }
                 self.send_answer(index, peer, &message);
             }

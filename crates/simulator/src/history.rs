@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_consensus::{Event, select_verified_blocks};
+use hinterland_consensus::{Event, SyncedBlock, select_verified_blocks};
 use hinterland_history::{DiskBudget, Fork, History, HistoryAction, Observation, Retention};
 use hinterland_types::{
     BlockState, Directory, FinalizedBlock, Height, MIN_ARCHIVE_COUNT, NodeId, Role,
@@ -69,11 +69,11 @@ impl Cluster {
     pub(crate) fn repair_blocks(
         &mut self,
         index: usize,
-        blocks: Vec<FinalizedBlock>,
+        blocks: Vec<Arc<SyncedBlock>>,
         directory: &Directory,
     ) -> Result<(), Violation> {
         let blocks =
-            select_verified_blocks(&self.hosts[index].get_process().chain, directory, blocks);
+            select_verified_blocks(&self.hosts[index].get_process().chain, directory, &blocks);
         let repair =
             self.run_history_step(index, |history, view| history.select_repair(view, blocks))?;
         let Some(repair) = repair else { return Ok(()) };

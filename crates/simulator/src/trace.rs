@@ -134,7 +134,7 @@ fn describe_message(message: &Message) -> Option<String> {
             format!("RecoveryCertificate {}", describe_progress(&certificate.progress))
         }
         Message::FinalizedBlocks(blocks) => {
-            let heights: Vec<_> = blocks.iter().map(|b| b.block.header().height.0).collect();
+            let heights: Vec<_> = blocks.iter().map(|b| b.get_height().0).collect();
             format!("FinalizedBlocks {heights:?}")
         }
         other => format!("{:.120}", format!("{other:?}")),
@@ -174,8 +174,8 @@ fn describe_action(action: &Action) -> Option<String> {
         Action::Execute(Task::ExecuteDraft(draft)) => {
             format!("ExecuteDraft h{}", draft.header().height)
         }
-        Action::Execute(Task::Apply { block, .. }) => {
-            format!("Apply {}", describe_ref(block.to_ref()))
+        Action::Execute(Task::Apply { synced, .. }) => {
+            format!("Apply {}", describe_ref(synced.proof.header().to_ref()))
         }
         Action::Execute(Task::Build { template, .. }) => {
             format!("Build slot {} parent {}", template.slot, describe_ref(template.parent))

@@ -9,13 +9,13 @@ mod state_chunks;
 use std::sync::Arc;
 
 use hinterland_ledger::{ChunkId, Ledger};
-use hinterland_types::{Chain, FinalityProof, FinalizedBlock, Height};
+use hinterland_types::{Chain, FinalityProof, FinalizedBlock, Height, PackedBlock};
 pub use repair::select_verified_blocks;
 pub use restore::{RestoreError, RestoredExecutor, restore_executor};
 pub use serving::{answer_snapshot_request, answer_sync_request, create_served_event};
 pub(crate) use state_chunks::import_chunk_answer;
 
-use crate::Publication;
+use crate::{Publication, SyncedBlock};
 
 /// A node's durable final blocks and checkpoints.
 pub trait HistoryStore {
@@ -25,6 +25,17 @@ pub trait HistoryStore {
 
     /// Returns `None` if `height` is missing or corrupt. It counts as missing from then on.
     fn read_finalized(&self, height: Height) -> Result<Option<FinalizedBlock>, Self::Error>;
+
+    /// Like [`Self::read_finalized`], for a peer. A store that holds the block packed need not decode it.
+    fn read_synced(
+        &self,
+        height: Height,
+        includes_block: bool,
+    ) -> Result<Option<SyncedBlock>, Self::Error> {
+        Ok(self.read_finalized(height)?.map(|FinalizedBlock { block, results, proof }| {
+            SyncedBlock::new(includes_block.then(|| PackedBlock::new(&block)), &results, proof)
+        }))
+    }
 
     /// Returns whether the block at `height` is known to be on the chain, so that peers may get it.
     fn is_linked(&self, height: Height) -> bool;

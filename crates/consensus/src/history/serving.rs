@@ -7,26 +7,24 @@ use hinterland_types::{Height, NodeId};
 
 use super::HistoryStore;
 use super::state_chunks::read_chunk_answer;
-use crate::{Event, Message, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest, SyncOrder};
+use crate::synced_block::take_answer;
+use crate::{Event, Message, SnapshotPart, SnapshotRequest, SyncKind};
 
 /// Returns the message of a [`crate::Action::ServeFinalized`].
 pub fn answer_sync_request<S: HistoryStore>(
     store: &S,
     first_height: Height,
     max_count: u32,
-    order: SyncOrder,
+    kind: SyncKind,
 ) -> Result<Message, S::Error> {
-    let mut blocks = Vec::new();
-    let mut byte_count = 0;
-    for height in order.iter_heights(first_height, max_count).take_while(|&h| store.is_linked(h)) {
-        let Some(block) = store.read_finalized(height)? else { break };
-        byte_count += borsh::object_length(&block).expect("a stored block is encodable");
-        blocks.push(block);
-        if byte_count > SYNC_RESPONSE_BYTES {
-            break;
-        }
-    }
-    Ok(Message::FinalizedBlocks(blocks))
+    let mut error = None;
+    let read_block = |height| {
+        let result = store.read_synced(height, kind != SyncKind::WriteSets);
+        result.map_err(|cause| error = Some(cause)).ok()?.map(Arc::new)
+    };
+    let heights = kind.iter_heights(first_height, max_count).take_while(|&h| store.is_linked(h));
+    let blocks = take_answer(heights.map_while(read_block));
+    error.map_or(Ok(Message::FinalizedBlocks(blocks)), Err)
 }
 
 /// Returns the message of a [`crate::Action::ServeSnapshot`]. An error is answered as a missing

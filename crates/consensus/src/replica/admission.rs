@@ -73,8 +73,8 @@ impl Replica {
     /// Removes the blocks that are too old to be proposed, and all blocks of the producer of
     /// `new_block` if that exceeds its quota. Their descendants are removed too.
     ///
-    /// A block stays while a role or a task needs it or a certificate can depend on it. A block with this
-    /// node's vote may have a hidden certificate until a higher one is known.
+    /// A block stays if it is final, and while a role or a task needs it or a certificate can depend on it.
+    /// A block with this node's vote may have a hidden certificate until a higher one is known.
     pub(super) fn evict_blocks(&mut self, context: &mut Context, new_block: Option<&Block>) {
         let excess_block = new_block.filter(|block| !self.fits_quota(block));
         let excess_producer = excess_block.map(|block| block.header().producer);
@@ -88,10 +88,11 @@ impl Replica {
             .chain(self.uncertified_blocks.iter().map(|block| block.id))
             .collect();
         let high_view = self.certificates.high_qc().view();
-        let discards = self.discard_branches(|Entry { block, voted_view, .. }| {
+        let discards = self.discard_branches(|Entry { block, voted_view, is_final, .. }| {
             let is_old = get_slot_distance(context, block) > 2 * context.timing.max_block_age;
             (is_old || excess_producer == Some(block.header().producer))
                 && !required_ids.contains(&block.id())
+                && !(*is_final && block.header().height.0 <= height_limit)
                 && voted_view.is_none_or(|view| view < high_view)
         });
         discards.into_iter().for_each(|action| context.emit(action));

@@ -27,6 +27,8 @@ pub(crate) struct Entry {
     pub state: BlockState,
     /// The last view in which this node voted for the block or a descendant, and so stored it.
     pub voted_view: Option<View>,
+    /// Whether a certificate has proven the block final. It may still lack ancestors.
+    pub is_final: bool,
     /// Whether replay has shown a rules version before the latest.
     has_old_rules: bool,
 }
@@ -176,6 +178,7 @@ impl BlockTree {
                 block,
                 state: BlockState::Received,
                 voted_view: None,
+                is_final: false,
                 has_old_rules: false,
             };
             self.entries.insert(get_key(entry.block.to_ref()), entry);
@@ -214,6 +217,20 @@ impl BlockTree {
             entry.voted_view = Some(view);
             key = get_parent_key(&entry.block);
         }
+    }
+
+    /// Marks `final_block` and its ancestors, as far as the tree holds them.
+    pub fn mark_final_blocks(&mut self, final_block: BlockRef) {
+        let mut key = get_key(final_block);
+        while let Some(entry) = self.entries.get_mut(&key) {
+            entry.is_final = true;
+            key = get_parent_key(&entry.block);
+        }
+    }
+
+    /// Returns the heights of the held blocks that are marked as final.
+    pub fn list_final_heights(&self) -> BTreeSet<Height> {
+        self.entries.iter().filter(|(_, entry)| entry.is_final).map(|(key, _)| key.0).collect()
     }
 
     /// Removes and returns the blocks that satisfy `is_root`, with their descendants.

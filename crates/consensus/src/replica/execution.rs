@@ -88,12 +88,17 @@ impl Replica {
     fn store_held_block(&self, context: &mut Context, key: BlockKey) -> bool {
         let block = match self.tree.get_entry(key) {
             Some(entry) if entry.voted_view.is_some() => return true,
-            Some(entry) => Some(&entry.block),
+            Some(entry) => Some(entry.block.clone()),
             // The id does not cover the producer's signature.
             None => (self.catch_up.find_buffered_block(key.0))
-                .filter(|block| block.id() == key.1 && block.signed_header().verify(context.chain)),
+                .filter(|synced| {
+                    let signed = synced.block.as_ref().map(|packed| &packed.signed_header);
+                    signed
+                        .is_some_and(|s| s.header.compute_id() == key.1 && s.verify(context.chain))
+                })
+                .and_then(|synced| synced.unpack_block().ok()),
         };
-        block.map(|block| context.emit(Action::AppendDescendant(block.clone()))).is_some()
+        block.map(|block| context.emit(Action::AppendDescendant(block))).is_some()
     }
 
     fn can_start_task(&self) -> bool {
@@ -155,6 +160,10 @@ impl Replica {
             ExecutionReport::DraftExecuted { draft, result } => {
                 self.tasks.finish_draft(context, draft, result.as_deref().ok());
             }
+            ExecutionReport::Undecodable { reason } => {
+                let (sender, _) = self.applying.take().expect("a write set was being applied");
+                self.catch_up.reject_blocks(context, &self.get_position(), sender, reason);
+            }
             ExecutionReport::Built { .. } => {}
         }
     }
@@ -166,6 +175,7 @@ impl Replica {
             self.tasks.build_parents.push(template.parent);
             context.emit(Action::Execute(Task::Build { template, candidates }));
         }
+        self.tree.mark_final_blocks(self.certificates.final_block());
         if self.load_snapshot(context) {
             return;
         }
@@ -247,13 +257,14 @@ impl Replica {
 
     fn apply_synced_block(&mut self, context: &mut Context) {
         if self.can_start_task()
-            && let Some((sender, fetched)) = self.take_synced_block(context)
+            && let Some((sender, synced)) = self.take_synced_block(context)
         {
+            let block = synced.proof.header().to_ref();
             // More than f faulty validators are needed to finalize a block that failed replay here.
-            if !self.tree.is_invalid(fetched.block.to_ref()) {
-                self.applying = Some((sender, fetched.proof));
-                let task = Task::Apply { block: fetched.block, results: fetched.results };
-                context.emit(Action::Execute(task));
+            if !self.tree.is_invalid(block) {
+                self.applying = Some((sender, synced.proof.clone()));
+                let held_block = self.tree.find_block(block).cloned();
+                context.emit(Action::Execute(Task::Apply { synced, held_block }));
             }
         }
     }

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 pub(crate) use archives::Archives;
 pub(crate) use block_tree::{BlockState, BlockTree, ExecutedBlock, get_key};
-pub use catch_up::{SyncItem, SyncOrder, SyncProgress, SyncStatus};
+pub use catch_up::{SyncItem, SyncKind, SyncProgress, SyncStatus};
 pub(crate) use certificates::{Certificates, VerifiedQc};
 pub(crate) use execution::Demand;
 use hinterland_dissemination::BlockKey;

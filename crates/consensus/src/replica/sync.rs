@@ -1,17 +1,19 @@
 //! Connects a replica to its [`CatchUp`](super::catch_up::CatchUp): decides which final blocks to
 //! fetch, and verifies each before it is applied.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::{FinalizedBlock, Height, NodeId, ProofError};
+use hinterland_types::{Height, NodeId, ProofError};
 
 use super::Replica;
 use super::block_tree::Branch;
 use super::catch_up::{Position, SnapshotState, sample_peers};
 use crate::context::{Context, PeerError};
 use crate::snapshot::MAX_PROOF_HEADERS;
-use crate::{ImportResult, Message, SnapshotRequest};
+use crate::{ImportResult, Message, SnapshotRequest, SyncedBlock};
 
 /// A slow node whose final blocks await replay for this much slot time applies write sets instead.
 const MAX_REPLAY_LAG: Duration = Duration::from_secs(1);
@@ -47,8 +49,8 @@ impl Replica {
         self.catch_up.handle_imported(context, request, result);
     }
 
-    pub fn handle_next_block(&mut self, context: &Context, finalized: FinalizedBlock) {
-        self.catch_up.handle_next_block(context, finalized);
+    pub fn handle_next_block(&mut self, context: &Context, synced: Arc<SyncedBlock>) {
+        self.catch_up.handle_next_block(context, synced);
     }
 
     /// Repairs a gap in the store, unless the node is catching up.
@@ -68,7 +70,7 @@ impl Replica {
         match self.catch_up.advance_snapshot(context, &position, busy_height) {
             SnapshotState::Idle => false,
             SnapshotState::Loading => {
-                self.catch_up.send_requests(context, &position, None);
+                self.catch_up.send_requests(context, &position, None, BTreeSet::new());
                 true
             }
             SnapshotState::Installing(block) => {
@@ -118,7 +120,12 @@ impl Replica {
     pub(super) fn request_final_blocks(&mut self, context: &mut Context) -> Option<Height> {
         let last_height = self.find_last_needed_height(context);
         let position = self.get_position();
-        self.catch_up.send_requests(context, &position, last_height);
+        self.catch_up.send_requests(
+            context,
+            &position,
+            last_height,
+            self.tree.list_final_heights(),
+        );
 
         let target = self.certificates.final_block();
         let stale_at = context.chain.get_slot_start(target.slot) + context.timing.progress_poll_age;
@@ -135,35 +142,34 @@ impl Replica {
     fn verify_finalized_block(
         &mut self,
         context: &Context,
-        finalized: &FinalizedBlock,
+        SyncedBlock { block, proof, .. }: &SyncedBlock,
     ) -> Result<(), PeerError> {
-        let FinalizedBlock { block, proof, .. } = finalized;
         let parent = self.tree.finalized();
-        ProofError::check_field("height", block.header().height, parent.height.next())?;
         if proof.headers.len() > MAX_PROOF_HEADERS {
             let header_count = proof.headers.len();
             let limit = MAX_PROOF_HEADERS;
             return Err(PeerError::ProofTooLong { header_count, limit });
         }
-        ProofError::check_field("block_id", proof.verify_headers()?.compute_id(), block.id())?;
+        let header = proof.verify_headers()?;
+        ProofError::check_field("height", header.height, parent.height.next())?;
         if proof.get_epoch() == context.chain.epoch() {
             self.certificates.insert_qc(context.chain, &proof.certificate)?;
         } else {
             proof.verify(context.chain)?;
         }
-        if !block.signed_header().verify(context.chain) {
+        let signed = block.as_ref().map(|packed| &packed.signed_header);
+        if signed.is_some_and(|signed| signed.header != *header || !signed.verify(context.chain)) {
             return Err(PeerError::Unverifiable { message: "block" });
         }
-        self.has_conflicting_child |=
-            block.header().parent_id != parent.id && block.header().slot > parent.slot;
-        Ok(ProofError::check_field("parent_id", block.header().parent_id, parent.id)?)
+        self.has_conflicting_child |= header.parent_id != parent.id && header.slot > parent.slot;
+        Ok(ProofError::check_field("parent_id", header.parent_id, parent.id)?)
     }
 
     /// Returns the fetched child of the finalized block, if there is one and it is proven final.
     pub(super) fn take_synced_block(
         &mut self,
         context: &Context,
-    ) -> Option<(NodeId, FinalizedBlock)> {
+    ) -> Option<(NodeId, Arc<SyncedBlock>)> {
         let (sender, fetched) =
             self.catch_up.get_block(context, self.tree.finalized().height.next())?;
         if let Err(error) = self.verify_finalized_block(context, &fetched) {

@@ -90,7 +90,7 @@ fn node_halts_if_the_next_final_block_has_another_parent() {
     let (mut node, other_chain) = (start_with_blocks(1), build_chain(6, 1));
     node.deliver_message(LEADER, create_progress_message(&other_chain[5].proof.certificate));
     let (peer, indexes) = node.take_sync_requests().remove(0);
-    let message = Message::FinalizedBlocks(other_chain[indexes.start..].to_vec());
+    let message = Message::FinalizedBlocks(pack_blocks(&other_chain[indexes.start..]));
     assert_halts(node, peer, message, (Epoch(0), Height(1)));
 }
 
@@ -108,7 +108,7 @@ fn former_node_obtains_no_later_block_or_snapshot() {
         Message::SyncRequest {
             first_height: Height(2),
             max_count: 1,
-            order: crate::SyncOrder::Ascending,
+            kind: crate::SyncKind::Ascending,
         },
         Message::SnapshotRequest(SnapshotRequest::Manifest { min_height: Height(0) }),
     ] {

@@ -215,7 +215,8 @@ impl TestNode {
             && !requests.is_empty()
         {
             for (peer, indexes) in requests {
-                let blocks = chain.iter().take(indexes.end).skip(indexes.start).cloned();
+                let blocks = chain.iter().take(indexes.end).skip(indexes.start);
+                let blocks = blocks.map(|finalized| Arc::new(finalized.into()));
                 self.deliver_message(peer, Message::FinalizedBlocks(blocks.collect()));
             }
         }
@@ -276,4 +277,8 @@ impl TestNode {
         }
         None
     }
+}
+
+pub fn pack_blocks(blocks: &[FinalizedBlock]) -> Vec<Arc<SyncedBlock>> {
+    blocks.iter().map(|finalized| Arc::new(finalized.into())).collect()
 }

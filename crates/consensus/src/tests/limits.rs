@@ -188,7 +188,7 @@ fn finality_proof_with_too_many_headers_is_not_stored() {
         let headers = chain[..header_count].iter().rev().map(|f| f.block.header().clone());
         let proof = FinalityProof { certificate, headers: headers.collect() };
         let (peer, _) = validator.take_sync_requests().remove(0);
-        let response = vec![FinalizedBlock { proof, ..chain[0].clone() }];
+        let response = pack_blocks(&[FinalizedBlock { proof, ..chain[0].clone() }]);
         validator.deliver_message(peer, Message::FinalizedBlocks(response));
         assert_eq!(validator.get_status().finalized_height, expected);
     }
@@ -202,7 +202,7 @@ fn outcomes_without_confirmations_do_not_inflate_a_decoded_frame() {
     for (block_count, outcome_count) in [(1, 4_000_000), (200, 20_000)] {
         let results = Arc::new(FIXTURE.create_results(vec![Outcome::Settled; outcome_count]));
         let finalized = FinalizedBlock { block: block.clone(), results, proof: proof.clone() };
-        let frame = encode(&Message::FinalizedBlocks(vec![finalized; block_count]));
+        let frame = encode(&Message::FinalizedBlocks(pack_blocks(&vec![finalized; block_count])));
         let decode = || drop(borsh::from_slice::<Message>(&frame));
         let peak_bytes = allocation_counter::measure(decode).bytes_max;
         assert!(peak_bytes < frame.len() as u64, "{} bytes took {peak_bytes}", frame.len());

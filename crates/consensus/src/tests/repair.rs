@@ -32,7 +32,7 @@ fn wait_for_request(node: &mut TestNode) -> Vec<NodeId> {
 }
 
 fn is_answer_accepted(node: &mut TestNode, sender: NodeId, blocks: &[FinalizedBlock]) -> bool {
-    let message = Message::FinalizedBlocks(blocks.to_vec());
+    let message = Message::FinalizedBlocks(pack_blocks(blocks));
     let actions = node.list_actions(Event::MessageReceived { sender, message });
     actions.iter().any(|action| matches!(action, Action::RepairBlocks { .. }))
 }
@@ -123,7 +123,8 @@ fn repair_ends_at_a_block_with_another_parent() {
     for (child, expected_count) in [(&chain[1], 2), (&other_branch[1], 1)] {
         let blocks = vec![child.clone(), chain[0].clone()];
         let directory = FIXTURE.chain.genesis_directory();
-        let verified = crate::select_verified_blocks(&FIXTURE.chain, directory, blocks);
+        let verified =
+            crate::select_verified_blocks(&FIXTURE.chain, directory, &pack_blocks(&blocks));
         assert_eq!(verified.len(), expected_count);
     }
 }

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hinterland_consensus::SyncOrder::{self, Ascending, Descending};
+use hinterland_consensus::SyncKind::{self, Ascending, Descending};
 use hinterland_consensus::{
     Action, Event, ExecutionReport, Fault, Message, Progress, SnapshotPart, SnapshotRequest, Task,
     create_node,
@@ -71,18 +71,18 @@ fn fetch_blocks(
     (producer, validator): &(ScriptedNode, ScriptedNode),
     first_height: Height,
     max_count: u32,
-    order: SyncOrder,
+    kind: SyncKind,
 ) -> Vec<FinalizedBlock> {
     producer.output_action(Action::ServeFinalized {
         peer: VALIDATOR,
         first_height,
         max_count,
-        order,
+        kind,
     });
     expect_event!(validator, Event::MessageReceived {
         sender: PRODUCER,
         message: Message::FinalizedBlocks(blocks),
-    } => blocks)
+    } => blocks.iter().map(|synced| synced.decode(None).unwrap()).collect())
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn serves_consecutive_stored_blocks_up_to_max_count() {
     let network = TestNetwork::new();
     let pair = start_pair(&network, network.create_config(VALIDATOR));
     finalize_chain(&network.fixture, &pair.0, 3);
-    for (first_height, max_count, order, expected) in [
+    for (first_height, max_count, kind, expected) in [
         (1, 2, Ascending, &[1, 2][..]),
         (2, u32::MAX, Ascending, &[2, 3]),
         (u64::MAX, 9, Ascending, &[]),
@@ -167,7 +167,7 @@ fn serves_consecutive_stored_blocks_up_to_max_count() {
         (2, u32::MAX, Descending, &[2, 1]),
         (4, 9, Descending, &[]),
     ] {
-        let blocks = fetch_blocks(&pair, Height(first_height), max_count, order);
+        let blocks = fetch_blocks(&pair, Height(first_height), max_count, kind);
         let heights: Vec<_> = blocks.iter().map(|stored| stored.block.header().height.0).collect();
         assert_eq!(heights, expected);
     }
@@ -194,7 +194,8 @@ fn reports_a_gap_until_verified_blocks_fill_it() {
         let gap = Height(1)..=Height(last);
         while expect_event!(validator, Event::BlocksMissing { heights } => heights) != gap {}
     };
-    let repair_blocks = |blocks| {
+    let repair_blocks = |blocks: Vec<FinalizedBlock>| {
+        let blocks = blocks.iter().map(|finalized| Arc::new(finalized.into())).collect();
         let directory = network.fixture.chain.genesis_directory().clone();
         validator.output_action(Action::RepairBlocks { blocks, directory });
     };
@@ -301,7 +302,7 @@ fn reads_one_large_frame_for_each_request_and_discards_the_others() {
     assert!(!is_large_frame_delivered());
     let key = (Height(1), network.fixture.chain.genesis_block().id);
     for message in [
-        Message::SyncRequest { first_height: Height(1), max_count: 1, order: Ascending },
+        Message::SyncRequest { first_height: Height(1), max_count: 1, kind: Ascending },
         Message::SnapshotRequest(request),
         Message::Data(DataMessage::Request(Item::PayloadIndex(key))),
     ] {

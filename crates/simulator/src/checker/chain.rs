@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hinterland_types::{Amount, Block, FinalizedBlock, Name, NodeId, Outcome, Role, encode};
+use hinterland_types::{Amount, BlockHeader, FinalizedBlock, Name, NodeId, Outcome, Role, encode};
 
 use super::{Checker, Violation};
 use crate::host::Host;
@@ -42,24 +42,21 @@ impl Checker {
     }
 
     /// Checks that a block that `host` sends from its log is on the reference chain.
-    pub fn check_served_block(
-        &self,
-        host: &Host,
-        finalized: &FinalizedBlock,
-    ) -> Result<(), Violation> {
-        if self.is_abandoned_unknowingly(host, finalized.block.header()) {
+    pub fn check_served_block(&self, host: &Host, header: &BlockHeader) -> Result<(), Violation> {
+        if self.is_abandoned_unknowingly(host, header) {
             return Ok(());
         }
-        let height = finalized.block.header().height;
-        match self.is_reference_block(&finalized.block) {
+        match self.is_reference_block(header) {
             true => Ok(()),
-            false => Err(Violation::OtherBranchServed { node: host.id.node, height }),
+            false => {
+                Err(Violation::OtherBranchServed { node: host.id.node, height: header.height })
+            }
         }
     }
 
-    pub(super) fn is_reference_block(&self, block: &Block) -> bool {
-        let reference = self.reference_blocks.get(block.header().height.0 as usize - 1);
-        reference.is_some_and(|(reference, _)| reference.block.id() == block.id())
+    pub(super) fn is_reference_block(&self, header: &BlockHeader) -> bool {
+        let reference = self.reference_blocks.get(header.height.0 as usize - 1);
+        reference.is_some_and(|(reference, _)| reference.block.header() == header)
     }
 
     /// Returns `finalized` with the results of the reference ledger, or why it is invalid.

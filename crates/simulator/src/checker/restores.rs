@@ -126,7 +126,8 @@ impl Checker {
         if self.chain.get_restore_epoch() > Epoch(0)
             && let Some(FinalizedBlock { block, .. }) =
                 host.disk.finalized.get(&height).map(Arc::as_ref)
-            && (is_abandoned(&self.chain, block.header()) || !self.is_reference_block(block))
+            && (is_abandoned(&self.chain, block.header())
+                || !self.is_reference_block(block.header()))
         {
             return Err(Violation::AbandonedBlockRead { node: host.id.node, height });
         }

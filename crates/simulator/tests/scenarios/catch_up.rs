@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use hinterland_consensus::{SYNC_RESPONSE_BYTES, SyncItem, SyncStatus};
+use hinterland_consensus::{SYNC_RESPONSE_CONFIRMATIONS, SyncItem, SyncStatus};
 
 use crate::support::*;
 
@@ -38,7 +38,7 @@ fn record_answers(
     cluster.set_interceptor(move |Envelope { sender, recipient, message, .. }| {
         let heights = match message {
             Message::FinalizedBlocks(blocks) if !blocks.is_empty() => {
-                blocks.iter().map(|finalized| finalized.block.header().height).collect()
+                blocks.iter().map(|synced| synced.get_height()).collect()
             }
             Message::Snapshot { part: Some(_), .. } => Vec::new(),
             _ => return Some(Duration::ZERO),
@@ -151,7 +151,7 @@ fn node_catches_up_within_10_s_although_seven_peers_withhold_their_answers() {
     let mut faulty_peers = BTreeSet::new();
     cluster.set_interceptor(move |Envelope { sender, message, .. }| {
         if let Message::FinalizedBlocks(blocks) = message
-            && let Some(height) = blocks.first().map(|first| first.block.header().height)
+            && let Some(height) = blocks.first().map(|first| first.get_height())
             && *withheld_height.get_or_insert(height) == height
             && faulty_peers.len() < 7
         {
@@ -178,9 +178,10 @@ fn partial_answer_is_not_requested_again_while_an_earlier_one_is_overdue() -> Te
     let shared_answers = answers.clone();
     cluster.set_interceptor(move |Envelope { message, .. }| {
         if let Message::FinalizedBlocks(blocks) = message
-            && borsh::object_length(blocks).is_ok_and(|length| length > SYNC_RESPONSE_BYTES)
+            && blocks.iter().map(|b| u64::from(b.proof.header().confirmation_count)).sum::<u64>()
+                > SYNC_RESPONSE_CONFIRMATIONS
         {
-            shared_answers.borrow_mut().push(blocks[0].block.header().height);
+            shared_answers.borrow_mut().push(blocks[0].get_height());
             return (!std::mem::take(&mut is_withheld)).then_some(Duration::ZERO);
         }
         Some(Duration::ZERO)
@@ -240,7 +241,7 @@ fn false_claims_to_fetch_every_block_only_delay_a_region() -> TestResult {
     let remote_items = vec![SyncItem::Blocks {
         first_height: Height(1),
         max_count: u32::MAX,
-        order: hinterland_consensus::SyncOrder::Ascending,
+        kind: hinterland_consensus::SyncKind::Ascending,
     }];
     let status = SyncStatus { published_height: Height(0), buffered_heights: vec![], remote_items };
     let message = Message::SyncStatus(Some(Arc::new(status)));

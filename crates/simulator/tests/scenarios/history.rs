@@ -70,8 +70,8 @@ fn create_foreign_block(height: Height) -> Result<hinterland_types::FinalizedBlo
 }
 
 fn request_block(cluster: &mut Cluster, height: Height) -> TestResult {
-    let order = hinterland_consensus::SyncOrder::Ascending;
-    let request = Message::SyncRequest { first_height: height, max_count: 1, order };
+    let kind = hinterland_consensus::SyncKind::Ascending;
+    let request = Message::SyncRequest { first_height: height, max_count: 1, kind };
     cluster.inject_message(validator(1), validator(0), request);
     cluster.run_for_ms(1_000)
 }

@@ -52,7 +52,7 @@ fn lying_and_stalling_peers_neither_set_the_sync_target_nor_block_catch_up() -> 
         FinalizedBlock { proof: cluster.fixture().prove_finality(&block), block, results };
     for _ in 0..100 {
         cluster.inject_message(validator(0), validator(2), create_progress(forged_qc.clone()));
-        let response = Message::FinalizedBlocks(vec![false_results.clone()]);
+        let response = Message::FinalizedBlocks(vec![std::sync::Arc::new((&false_results).into())]);
         cluster.inject_message(validator(1), validator(2), response);
         cluster.run_for_ms(50)?;
         assert!(

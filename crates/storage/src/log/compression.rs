@@ -25,6 +25,16 @@ pub fn pack_block(block: &Block) -> Option<PackedBlock> {
     (block.count_payload_bytes() <= MAX_PACKED_LENGTH).then(|| PackedBlock::new(block))
 }
 
+/// Like [`decode_block`], but does no work on a record that is packed already.
+pub fn decode_packed_block(key: RecordKey, payload: &[u8]) -> Option<PackedBlock> {
+    match key {
+        RecordKey::Block { encoding: BlockEncoding::Columns, .. } => {
+            borsh::from_slice(payload).ok()
+        }
+        _ => decode_block(key, payload).map(|block| PackedBlock::new(&block)),
+    }
+}
+
 /// Returns `None` unless the record with `key` and `payload` is a block.
 pub fn decode_block(key: RecordKey, payload: &[u8]) -> Option<Block> {
     let RecordKey::Block { encoding, .. } = key else { return None };

@@ -6,14 +6,18 @@ use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use borsh::BorshDeserialize;
 use hinterland_history::BlockMap;
-use hinterland_types::{Block, BlockState, FinalityProof, FinalizedBlock, Height, LostBlocks};
+use hinterland_types::{
+    Block, BlockResults, BlockState, FinalityProof, FinalizedBlock, Height, LostBlocks, PackedBlock,
+};
 
 use super::catalog::Catalog;
-use super::compression::decode_block;
+use super::compression::{decode_block, decode_packed_block};
 use super::record::{Position, RecordKey};
 use super::segment::Segment;
 use crate::error::{Result, StorageError};
 use crate::files::is_resource_exhaustion;
+
+type PackedParts = (Option<PackedBlock>, BlockResults, FinalityProof);
 
 /// The reading half: cheap to clone, `Send` and `Sync`. It sees a record once `sync` has returned.
 #[derive(Clone)]
@@ -36,6 +40,22 @@ impl StoreReader {
                 return Ok(None);
             };
             Ok(self.read_block(block)?.map(|block| FinalizedBlock { block, results, proof }))
+        })
+    }
+
+    /// Like [`Self::read_finalized`], but leaves the block packed, or omits it unless `includes_block`.
+    pub fn read_packed(&self, height: Height, includes_block: bool) -> Result<Option<PackedParts>> {
+        self.read_height(height, |position| {
+            let Some((RecordKey::Finalization { block, .. }, (proof, results))) =
+                self.read_record(position)?
+            else {
+                return Ok(None);
+            };
+            if !includes_block {
+                return Ok(Some((None, results, proof)));
+            }
+            let packed = self.decode_record(block, decode_packed_block)?;
+            Ok(packed.map(|packed| (Some(packed), results, proof)))
         })
     }
 

@@ -3,24 +3,26 @@
 //! A buffered block is unverified until the node applies it. Peers may fetch it earlier, since they
 //! verify it themselves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use hinterland_types::{FinalizedBlock, Height, NodeId};
+use hinterland_types::{Height, NodeId};
 
 use super::downloader::{Demand, Downloader, Source};
-use super::{Position, SyncItem};
-use crate::SYNC_RESPONSE_BYTES;
+use super::{Position, SyncItem, SyncKind};
+use crate::SyncedBlock;
+use crate::synced_block::take_answer;
 
 pub const MAX_BLOCKS_PER_RESPONSE: u64 = 64;
 pub const MAX_WINDOW_BLOCKS: u64 = 512;
-/// About 20 s of the chain at 30,000 trades/s, so that every member of a group has a block to fetch.
+/// About 30 s of the chain at 40,000 trades/s, so that every member of a group has a block to fetch.
 const WINDOW_BYTES: u64 = 64 * 1024 * 1024;
 /// The size of a request for several blocks.
-const TARGET_RESPONSE_BYTES: u64 = 512 * 1024;
+const TARGET_RESPONSE_BYTES: u64 = 256 * 1024;
 
 struct BufferedBlock {
     sender: NodeId,
-    finalized: FinalizedBlock,
+    synced: Arc<SyncedBlock>,
     byte_count: u64,
 }
 
@@ -30,56 +32,56 @@ pub struct BlockWindow {
     pub last_height: Option<Height>,
     /// A block stays until it is published, so that peers can fetch it throughout.
     blocks: BTreeMap<Height, BufferedBlock>,
-    /// The mean size of the blocks of the latest answer.
+    /// The mean size of the blocks of the latest answer that had batches.
     answered_block_bytes: u64,
 }
 
 impl BlockWindow {
+    pub fn can_serve(&self, height: Height) -> bool {
+        self.blocks.get(&height).is_some_and(|buffered| buffered.synced.block.is_some())
+    }
+
+    /// Returns the heights that the window can serve.
     pub fn list_heights(&self) -> Vec<Height> {
-        self.blocks.keys().copied().collect()
+        self.blocks.keys().copied().filter(|&height| self.can_serve(height)).collect()
     }
 
     /// Returns the block at `height`, and its sender.
-    pub fn get_block(&self, height: Height) -> Option<(NodeId, &FinalizedBlock)> {
-        self.blocks.get(&height).map(|block| (block.sender, &block.finalized))
+    pub fn get_block(&self, height: Height) -> Option<(NodeId, &Arc<SyncedBlock>)> {
+        self.blocks.get(&height).map(|block| (block.sender, &block.synced))
     }
 
-    /// Returns what an answer to a request from `first_height` holds, and its size.
-    pub fn read_blocks(&self, first_height: Height, max_count: u32) -> (Vec<FinalizedBlock>, u64) {
-        let mut blocks = Vec::new();
-        let mut byte_count = 0;
-        for height in (first_height.0..=u64::MAX).take(max_count as usize) {
-            let block = self.blocks.get(&Height(height));
-            let Some(block) = block.filter(|_| byte_count <= SYNC_RESPONSE_BYTES as u64) else {
-                break;
-            };
-            byte_count += block.byte_count;
-            blocks.push(block.finalized.clone());
-        }
-        (blocks, byte_count)
+    /// Returns the answer to a request.
+    pub fn read_blocks(
+        &self,
+        first_height: Height,
+        max_count: u32,
+        kind: SyncKind,
+    ) -> Vec<Arc<SyncedBlock>> {
+        let heights = kind.iter_heights(first_height, max_count).take_while(|&h| self.can_serve(h));
+        take_answer(heights.map(|height| &self.blocks[&height].synced).map(|synced| match kind {
+            SyncKind::WriteSets => Arc::new(synced.to_write_set()),
+            SyncKind::Ascending | SyncKind::Descending => synced.clone(),
+        }))
     }
 
-    /// `blocks` has consecutive heights. It keeps no more of them than an honest peer sends.
-    pub fn insert_blocks(&mut self, sender: NodeId, blocks: Vec<FinalizedBlock>) {
+    pub fn insert_blocks(&mut self, sender: NodeId, blocks: Vec<Arc<SyncedBlock>>) {
         let mut total_bytes = 0;
-        for (finalized, block_count) in blocks.into_iter().zip(1..) {
-            if total_bytes > SYNC_RESPONSE_BYTES as u64 {
-                break;
-            }
-            let byte_count = borsh::object_length(&finalized).expect("a block is encodable") as u64;
+        for (synced, block_count) in blocks.into_iter().zip(1..) {
+            let byte_count = synced.count_bytes();
             total_bytes += byte_count;
-            self.answered_block_bytes = total_bytes / block_count;
-            let height = finalized.block.header().height;
-            self.blocks.entry(height).or_insert(BufferedBlock { sender, finalized, byte_count });
+            if synced.block.is_some() {
+                self.answered_block_bytes = total_bytes / block_count;
+            }
+            let entry = self.blocks.entry(synced.get_height());
+            entry.or_insert(BufferedBlock { sender, synced, byte_count });
         }
     }
 
-    /// Like [`Self::insert_blocks`], but `blocks` take precedence over the buffered ones.
-    pub fn replace_blocks(&mut self, sender: NodeId, blocks: Vec<FinalizedBlock>) {
-        for finalized in &blocks {
-            self.blocks.remove(&finalized.block.header().height);
-        }
-        self.insert_blocks(sender, blocks);
+    /// Like [`Self::insert_blocks`], but `synced` takes precedence over a buffered block.
+    pub fn replace_block(&mut self, sender: NodeId, synced: Arc<SyncedBlock>) {
+        self.blocks.remove(&synced.get_height());
+        self.insert_blocks(sender, vec![synced]);
     }
 
     pub fn has_block_from(&self, sender: NodeId) -> bool {
@@ -91,8 +93,12 @@ impl BlockWindow {
         self.blocks.retain(|&height, block| block.sender != sender || height <= finalized_height);
     }
 
-    pub fn remove_published_blocks(&mut self, published_height: Height) {
-        self.blocks.retain(|&height, _| height > published_height);
+    /// Removes the published blocks, and the write sets whose blocks the node no longer holds.
+    pub fn remove_obsolete_blocks(&mut self, position: &Position, held_heights: &BTreeSet<Height>) {
+        self.blocks.retain(|height, BufferedBlock { synced, .. }| {
+            *height > position.published_height
+                && (synced.block.is_some() || held_heights.contains(height))
+        });
         if self.blocks.is_empty() {
             // This frees the root of the tree.
             self.blocks.clear();
@@ -100,8 +106,13 @@ impl BlockWindow {
     }
 
     /// Divides the missing part of the window into requests. They are aligned, so that the nodes of
-    /// a region ask for the same ranges.
-    pub fn list_demands(&self, position: &Position, downloader: &Downloader) -> Vec<Demand> {
+    /// a region ask for the same ranges. For `held_heights` they ask only for write sets.
+    pub fn list_demands(
+        &self,
+        position: &Position,
+        downloader: &Downloader,
+        held_heights: &BTreeSet<Height>,
+    ) -> Vec<Demand> {
         let Some(last_height) = self.last_height else { return Vec::new() };
         let block_bytes = self.answered_block_bytes.max(position.estimate_block_bytes());
         let (range_length, window_length) = match self.answered_block_bytes {
@@ -132,18 +143,28 @@ impl BlockWindow {
                 first = first.next();
                 continue;
             }
+            let is_held = held_heights.contains(&first);
             let heights = requested.iter().find(|heights| heights.contains(&first)).cloned();
             let heights = heights.unwrap_or_else(|| {
                 let starts = requested.iter().map(|heights| *heights.start());
                 let next_buffered = self.blocks.range(first..).next().map(|(&height, _)| height);
                 let next_start = starts.filter(|&start| start > first).chain(next_buffered).min();
                 let last = (first.0 | (range_length - 1)).min(last_height.0);
-                first..=Height(next_start.map_or(last, |start| last.min(start.0 - 1)))
+                let last = next_start.map_or(last, |start| last.min(start.0 - 1));
+                let is_alike = |&height: &u64| held_heights.contains(&Height(height)) == is_held;
+                first..=Height((first.0..=last).take_while(is_alike).last().unwrap_or(first.0))
             });
+            let max_count = heights.end().0 - heights.start().0 + 1;
+            let are_all_held = held_heights.range(heights.clone()).count() as u64 == max_count;
+            let kind = if are_all_held { SyncKind::WriteSets } else { SyncKind::Ascending };
             demands.push(Demand {
-                item: SyncItem::for_heights(*heights.start(), *heights.end()),
+                item: SyncItem::Blocks {
+                    first_height: *heights.start(),
+                    max_count: max_count as u32,
+                    kind,
+                },
                 source: Source::Any,
-                expected_bytes: block_bytes * (heights.end().0 - heights.start().0 + 1),
+                expected_bytes: block_bytes * max_count,
             });
             first = heights.end().next();
         }

@@ -94,7 +94,7 @@ impl Downloader {
 
     /// Returns how often every peer has refused the block at `height`.
     pub fn count_block_refusals(&self, height: Height) -> u32 {
-        let item = SyncItem::for_heights(height, height);
+        let item = SyncItem::for_height(height);
         self.downloads.iter().find(|d| d.item.has_same_start(item)).map_or(0, |d| d.round_count)
     }
 

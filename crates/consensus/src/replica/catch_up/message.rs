@@ -10,20 +10,22 @@ use crate::{Message, SnapshotRequest};
 /// What one request asks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SyncItem {
-    Blocks { first_height: Height, max_count: u32, order: SyncOrder },
+    Blocks { first_height: Height, max_count: u32, kind: SyncKind },
     Snapshot(SnapshotRequest),
 }
 
-/// The direction in which the blocks of an answer follow `first_height`.
+/// What an answer holds from `first_height` on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum SyncOrder {
+pub enum SyncKind {
     /// For a node that applies them.
     Ascending,
+    /// The same without the batches, for a node that holds the blocks.
+    WriteSets,
     /// For a repair, which verifies each block by the `parent_id` of the one before.
     Descending,
 }
 
-impl SyncOrder {
+impl SyncKind {
     /// Iterates over the heights of a complete answer.
     pub fn iter_heights(
         self,
@@ -31,29 +33,30 @@ impl SyncOrder {
         max_count: u32,
     ) -> impl Iterator<Item = Height> {
         (0..u64::from(max_count)).map_while(move |distance| match self {
-            Self::Ascending => first_height.0.checked_add(distance).map(Height),
+            Self::Ascending | Self::WriteSets => first_height.0.checked_add(distance).map(Height),
             Self::Descending => first_height.0.checked_sub(distance).map(Height),
         })
     }
 }
 
 impl SyncItem {
-    pub(super) fn for_heights(first_height: Height, last_height: Height) -> Self {
-        let max_count = (last_height.0 - first_height.0) as u32 + 1;
-        Self::Blocks { first_height, max_count, order: SyncOrder::Ascending }
+    pub(super) fn for_height(first_height: Height) -> Self {
+        Self::Blocks { first_height, max_count: 1, kind: SyncKind::Ascending }
     }
 
     pub(super) fn get_heights(self) -> Option<RangeInclusive<Height>> {
-        let Self::Blocks { first_height, max_count, order } = self else { return None };
+        let Self::Blocks { first_height, max_count, kind } = self else { return None };
         let distance = u64::from(max_count.saturating_sub(1));
-        Some(match order {
-            SyncOrder::Ascending => first_height..=Height(first_height.0.saturating_add(distance)),
-            SyncOrder::Descending => Height(first_height.0.saturating_sub(distance))..=first_height,
+        Some(match kind {
+            SyncKind::Ascending | SyncKind::WriteSets => {
+                first_height..=Height(first_height.0.saturating_add(distance))
+            }
+            SyncKind::Descending => Height(first_height.0.saturating_sub(distance))..=first_height,
         })
     }
 
     pub(super) fn is_repair(self) -> bool {
-        matches!(self, Self::Blocks { order: SyncOrder::Descending, .. })
+        matches!(self, Self::Blocks { kind: SyncKind::Descending, .. })
     }
 
     /// Returns whether an answer to one item starts as an answer to the other does.
@@ -79,8 +82,8 @@ impl SyncItem {
 
     pub(super) fn create_request(self) -> Message {
         match self {
-            Self::Blocks { first_height, max_count, order } => {
-                Message::SyncRequest { first_height, max_count, order }
+            Self::Blocks { first_height, max_count, kind } => {
+                Message::SyncRequest { first_height, max_count, kind }
             }
             Self::Snapshot(request) => Message::SnapshotRequest(request),
         }

@@ -20,27 +20,29 @@ mod server;
 mod snapshot;
 mod transfers;
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::{Block, BlockRef, Directory, FinalizedBlock, Height, NodeId, Role};
+use hinterland_types::{BlockRef, Directory, Height, NodeId, Role};
 
 use self::blocks::{BlockWindow, MAX_BLOCKS_PER_RESPONSE};
 use self::downloader::Downloader;
 pub(super) use self::downloader::sample_peers;
-pub use self::message::{SyncItem, SyncOrder, SyncProgress, SyncStatus};
+pub use self::message::{SyncItem, SyncKind, SyncProgress, SyncStatus};
 use self::repair::Repair;
 use self::server::Server;
 pub(super) use self::snapshot::SnapshotState;
 use self::snapshot::SnapshotSync;
 use crate::context::Context;
-use crate::{Action, ImportResult, Instant, Message, SnapshotRequest};
+use crate::synced_block::take_answer;
+use crate::{Action, ImportResult, Instant, Message, SnapshotRequest, SyncedBlock};
 
-/// About the size of a stored block without batches, and what each confirmation adds.
+/// About the size of a packed block without batches, and what each confirmation adds.
 const EMPTY_BLOCK_BYTES: u64 = 1_000;
-const BYTES_PER_CONFIRMATION: u64 = 60;
+const BYTES_PER_CONFIRMATION: u64 = 25;
 
 /// How far the node has followed the chain.
 #[derive(Debug, Clone, Copy)]
@@ -101,8 +103,8 @@ impl CatchUp {
     ) {
         let Self { snapshot, downloader, server, .. } = self;
         match message {
-            Message::SyncRequest { first_height, max_count, order } => {
-                self.serve_blocks(context, position, sender, first_height, max_count, order);
+            Message::SyncRequest { first_height, max_count, kind } => {
+                self.serve_blocks(context, position, sender, first_height, max_count, kind);
             }
             Message::SnapshotRequest(request)
                 if server.admit_request(context, sender, SyncItem::Snapshot(request)) =>
@@ -137,10 +139,10 @@ impl CatchUp {
         peer: NodeId,
         first_height: Height,
         max_count: u32,
-        order: SyncOrder,
+        kind: SyncKind,
     ) {
-        let item = SyncItem::Blocks { first_height, max_count, order };
-        let is_buffered = !item.is_repair() && self.window.get_block(first_height).is_some();
+        let item = SyncItem::Blocks { first_height, max_count, kind };
+        let is_buffered = !item.is_repair() && self.window.can_serve(first_height);
         let is_stored = (Height(1)..=position.published_height).contains(&first_height)
             || (!is_buffered && are_archives(context.node, peer));
         if !is_stored && !is_buffered {
@@ -151,9 +153,10 @@ impl CatchUp {
         }
         let max_count = max_count.min(MAX_BLOCKS_PER_RESPONSE as u32);
         if is_stored {
-            return context.emit(Action::ServeFinalized { peer, first_height, max_count, order });
+            return context.emit(Action::ServeFinalized { peer, first_height, max_count, kind });
         }
-        let (blocks, byte_count) = self.window.read_blocks(first_height, max_count);
+        let blocks = self.window.read_blocks(first_height, max_count, kind);
+        let byte_count = blocks.iter().map(|synced| synced.count_bytes()).sum();
         self.handle_served(context, position, peer, byte_count);
         context.send(peer, Message::FinalizedBlocks(blocks));
     }
@@ -175,32 +178,33 @@ impl CatchUp {
         context: &mut Context,
         directory: &Arc<Directory>,
         sender: NodeId,
-        blocks: Vec<FinalizedBlock>,
+        blocks: Vec<Arc<SyncedBlock>>,
     ) {
-        let Some(first_height) = blocks.first().map(|first| first.block.header().height) else {
+        let Some(first_height) = blocks.first().map(|first| first.get_height()) else {
             return self.downloader.handle_refusal(sender, |item| item.get_heights().is_some());
         };
-        let item = SyncItem::for_heights(first_height, first_height);
+        let item = SyncItem::for_height(first_height);
         let Some(transfer) = self.downloader.admit_answer(context, sender, item) else { return };
-        let SyncItem::Blocks { max_count, order, .. } = transfer.item else { return };
-        let blocks = blocks.into_iter().zip(order.iter_heights(first_height, max_count));
-        let blocks = blocks.map_while(|(finalized, height)| {
-            (finalized.block.header().height == height).then_some(finalized)
-        });
+        let SyncItem::Blocks { max_count, kind, .. } = transfer.item else { return };
+        let blocks = blocks.into_iter().zip(kind.iter_heights(first_height, max_count));
+        let blocks = take_answer(blocks.map_while(|(synced, height)| {
+            let is_complete = synced.block.is_some() || kind == SyncKind::WriteSets;
+            (is_complete && synced.get_height() == height).then_some(synced)
+        }));
+        if blocks.is_empty() {
+            self.downloader.suspect_peer(context, sender);
+        }
         if transfer.item.is_repair() {
             self.repair.record_answer(context, sender, transfer.item);
-            context.emit(Action::RepairBlocks {
-                blocks: blocks.collect(),
-                directory: directory.clone(),
-            });
+            context.emit(Action::RepairBlocks { blocks, directory: directory.clone() });
         } else {
-            self.window.insert_blocks(sender, blocks.collect());
+            self.window.insert_blocks(sender, blocks);
         }
     }
 
     /// Buffers a block of the node's own log, which takes precedence over those of peers.
-    pub fn handle_next_block(&mut self, context: &Context, finalized: FinalizedBlock) {
-        self.window.replace_blocks(context.node, vec![finalized]);
+    pub fn handle_next_block(&mut self, context: &Context, synced: Arc<SyncedBlock>) {
+        self.window.replace_block(context.node, synced);
     }
 
     pub fn handle_missing_blocks(&mut self, context: &Context, gap: RangeInclusive<Height>) {
@@ -220,8 +224,8 @@ impl CatchUp {
         self.is_replay_slow = duration > context.chain.parameters().block_interval() / 2;
     }
 
-    /// Returns whether the node should fetch the write sets of blocks that it holds. Otherwise
-    /// replaying them closes the lag, and takes no bandwidth.
+    /// Returns whether the node should fetch the write sets of all blocks that it holds.
+    /// Otherwise replaying them closes the lag.
     pub fn is_replay_slow(&self) -> bool {
         self.is_replay_slow
     }
@@ -240,15 +244,15 @@ impl CatchUp {
         &mut self,
         context: &Context,
         height: Height,
-    ) -> Option<(NodeId, FinalizedBlock)> {
-        let (sender, finalized) = self.window.get_block(height)?;
+    ) -> Option<(NodeId, Arc<SyncedBlock>)> {
+        let (sender, synced) = self.window.get_block(height)?;
         self.waiting_since = context.now.monotonic;
-        Some((sender, finalized.clone()))
+        Some((sender, synced.clone()))
     }
 
     /// Returns the unverified block at `height`, without counting it as progress.
-    pub fn find_buffered_block(&self, height: Height) -> Option<&Arc<Block>> {
-        self.window.get_block(height).map(|(_, finalized)| &finalized.block)
+    pub fn find_buffered_block(&self, height: Height) -> Option<&Arc<SyncedBlock>> {
+        self.window.get_block(height).map(|(_, synced)| synced)
     }
 
     /// Forgets the unapplied blocks of `sender`. It may be honest and have relayed a false block, so
@@ -276,20 +280,22 @@ impl CatchUp {
     }
 
     /// Requests the snapshot's parts, the blocks up to `last_height` and the repair, in that order.
+    /// The node holds the final blocks at `held_heights`, and lacks only their write sets.
     pub fn send_requests(
         &mut self,
         context: &mut Context,
         position: &Position,
         last_height: Option<Height>,
+        held_heights: BTreeSet<Height>,
     ) {
         if self.window.last_height.is_none() {
             self.waiting_since = context.now.monotonic;
         }
         self.window.last_height = last_height;
-        self.window.remove_published_blocks(position.published_height);
+        self.window.remove_obsolete_blocks(position, &held_heights);
         let mut demands = self.snapshot.list_demands();
         if !self.window.has_block_from(context.node) {
-            demands.extend(self.window.list_demands(position, &self.downloader));
+            demands.extend(self.window.list_demands(position, &self.downloader, &held_heights));
         }
         demands.extend(self.repair.get_demand(context));
         let buffered_heights = self.window.list_heights();

@@ -7,7 +7,7 @@ use hinterland_types::{Height, NodeId, Role};
 
 use super::blocks::MAX_BLOCKS_PER_RESPONSE;
 use super::downloader::{Demand, Downloader, Source};
-use super::{SyncItem, SyncOrder};
+use super::{SyncItem, SyncKind};
 use crate::context::Context;
 use crate::{Instant, SYNC_RESPONSE_BYTES};
 
@@ -33,7 +33,7 @@ impl Repair {
     ) {
         let ((first, last), now) = (gap.into_inner(), context.now.monotonic);
         let max_count = (last.0 - first.0 + 1).min(MAX_BLOCKS_PER_RESPONSE) as u32;
-        let item = SyncItem::Blocks { first_height: last, max_count, order: SyncOrder::Descending };
+        let item = SyncItem::Blocks { first_height: last, max_count, kind: SyncKind::Descending };
         match self.answer {
             Some((answered, _, deadline)) if answered.has_same_start(item) && now < deadline => {
                 return;
