@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use hinterland_ledger::{BlockTemplate, ExecutionError, Ledger, LedgerView};
 use hinterland_types::{
-    Batch, Block, BlockHeader, BlockId, Chain, Draft, FinalityProof, FinalizedBlock,
-    IndexEntry, ResultTree, SigningKey,
+    Batch, Block, BlockHeader, BlockId, Chain, Draft, FinalityProof, FinalizedBlock, IndexEntry,
+    ResultTree, SigningKey,
 };
 
 use crate::history::import_chunk_answer;

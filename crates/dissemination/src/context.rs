@@ -7,7 +7,8 @@ use std::time::Duration;
 use hinterland_types::clock::{Instant, Time};
 use hinterland_types::{Block, Chain, Directory, Draft, NodeId, Role, Topology};
 
-use crate::{Counters, DataMessage, VerificationTask};
+use crate::lag::LagTracker;
+use crate::{Counters, DataMessage, Lag, VerificationTask};
 
 #[derive(Debug, Clone)]
 pub enum Output {
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     /// The connected nodes in ascending order, and those of them in this node's relay group.
     peers: Vec<NodeId>,
     group_peers: Vec<NodeId>,
+    pub lags: LagTracker,
     pub time: Time,
     pub outputs: VecDeque<Output>,
     pub counters: Counters,
@@ -55,6 +57,7 @@ impl Context {
             node,
             peers: Vec::new(),
             group_peers: Vec::new(),
+            lags: LagTracker::default(),
             time,
             outputs: VecDeque::new(),
             counters: Counters::default(),
@@ -116,6 +119,11 @@ impl Context {
 
     pub fn is_connected(&self, peer: NodeId) -> bool {
         self.peers.binary_search(&peer).is_ok()
+    }
+
+    /// Returns whether `peer` is connected, and not so far behind that it has left the streams.
+    pub fn receives_streams(&self, peer: NodeId) -> bool {
+        self.is_connected(peer) && self.lags.get_peer_lag(peer) != Lag::Long
     }
 
     /// Sends `message` to those `recipients` that are connected.

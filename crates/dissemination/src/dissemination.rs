@@ -1,5 +1,6 @@
 //! One node's part of the data path: it passes each input to the components.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use crate::server::Server;
 use crate::store::ChunkStore;
 use crate::verification::Verifier;
 use crate::{
-    BlockKey, Chunk, ChunkId, DataError, DataMessage, Item, Manifest, Output, RelayDuty,
+    BlockKey, Chunk, ChunkId, DataError, DataMessage, Item, Lag, Manifest, Output, RelayDuty,
     SignedChunkHeader, Statistics, StreamStatistics, VerificationReport,
 };
 
@@ -124,6 +125,12 @@ impl Dissemination {
             fetcher.schedule_pass();
         }
         match message {
+            DataMessage::Chunk(..)
+            | DataMessage::Announcement(_)
+            | DataMessage::Manifest(_)
+            | DataMessage::Draft(_)
+                if context.lags.own_lag == Lag::Long => {}
+            DataMessage::LagNotice(lag) => context.lags.handle_notice(now, sender, lag),
             DataMessage::StreamStatus(status) => {
                 if sender == status.stream.producer.into() {
                     store.handle_status(now, status);
@@ -268,6 +275,17 @@ impl Dissemination {
         }
     }
 
+    /// Records how far this node is behind the chain. With [`Lag::Long`] it delivers no block.
+    pub fn set_lag(&mut self, lag: Lag) {
+        if std::mem::replace(&mut self.context.lags.own_lag, lag) != lag {
+            self.fetcher.schedule_pass();
+        }
+    }
+
+    pub fn lag(&self) -> Lag {
+        self.context.lags.own_lag
+    }
+
     /// Records that the replay of a valid block took `duration`.
     pub fn record_replay(&mut self, block: &Block, duration: Duration) {
         if let Some(acknowledger) = &mut self.acknowledger {
@@ -336,12 +354,18 @@ impl Dissemination {
         if now >= self.cleanup_at {
             self.cleanup_at = now + CLEANUP_INTERVAL;
             store.remove_obsolete_chunks(now);
+            context.lags.remove_expired_notices(now);
             if !self.assembler.is_idle() {
                 self.fetcher.schedule_pass();
             }
             if let Some(producer) = &mut self.producer {
                 producer.remove_dropped_chunks(store);
             }
+        }
+        if let Some(lag) = context.lags.poll_notice(now) {
+            let producers = context.chain.iter_node_ids(Role::Producer);
+            let recipients = BTreeSet::from_iter(producers.chain(context.group_peers().to_vec()));
+            context.send_message(Vec::from_iter(recipients), DataMessage::LagNotice(lag));
         }
         self.relay.send_announcements(context, store);
         self.verifier.start_due_task(context, store);
@@ -352,6 +376,7 @@ impl Dissemination {
             self.request_missing_items();
         }
         let deadlines = [
+            self.context.lags.get_deadline(),
             self.relay.get_deadline(),
             self.verifier.get_deadline(),
             self.fetcher.get_deadline(),
@@ -364,6 +389,9 @@ impl Dissemination {
     fn request_missing_items(&mut self) {
         let Self { context, fetcher, .. } = self;
         fetcher.begin_pass();
+        if context.lags.own_lag == Lag::Long {
+            return fetcher.end_pass(context.now());
+        }
         self.assembler.request_missing_items(context, fetcher);
         for (&id, stream) in &self.store.streams {
             let first_index = stream.get_resume_index();

@@ -280,8 +280,9 @@ impl Fetcher {
         let peers = if includes_other_groups { context.peers() } else { context.group_peers() };
         let is_responsive = |peer: &NodeId| self.responsive_peers.contains(peer);
         let mut candidates = peers.to_vec();
+        candidates.retain(|&peer| context.receives_streams(peer));
         // Up to a third may be faulty peers that answer at once and refuse every item.
-        if peers.iter().filter(|peer| is_responsive(peer)).count() > peers.len() / 3 {
+        if candidates.iter().filter(|peer| is_responsive(peer)).count() > candidates.len() / 3 {
             candidates.retain(is_responsive);
         }
         candidates.sample(&mut self.random, count).copied().collect()

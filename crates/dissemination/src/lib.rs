@@ -12,6 +12,7 @@
 //! | `acknowledgement` | Reports a validator's positions and replay capacity to the producers |
 //! | `verification` | Verifies batches before their block arrives |
 //! | `assembly` | Completes blocks from manifests and payload indexes |
+//! | `lag` | Spares the nodes that are catching up the relaying, or the streams |
 //! | `reordering` | Estimates how long a missing chunk may be merely queued |
 //! | `fetcher`, `server` | Request and serve whatever is missing |
 //!
@@ -28,6 +29,7 @@ mod compression;
 mod context;
 mod dissemination;
 mod fetcher;
+mod lag;
 mod manifest;
 mod message;
 mod producer;
@@ -45,6 +47,7 @@ mod verification;
 pub use chunk::*;
 pub use context::Output;
 pub use dissemination::{Dissemination, Setup, SlotStatus};
+pub use lag::Lag;
 pub use manifest::*;
 pub use message::*;
 pub use statistics::*;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{Batch, BlockId, Height, ProducerIndex};
 
-use crate::{Chunk, ChunkId, Manifest, PayloadIndex, SignedChunkHeader, StreamId};
+use crate::{Chunk, ChunkId, Lag, Manifest, PayloadIndex, SignedChunkHeader, StreamId};
 
 /// Orders blocks by height, so that a parent precedes its children.
 pub type BlockKey = (Height, BlockId);
@@ -30,6 +30,8 @@ pub enum DataMessage {
     Batches(Item, Vec<Arc<Batch>>),
     /// The manifest of a [`hinterland_types::Draft`], from its producer to every node.
     Draft(Arc<Manifest>),
+    /// From a node that is catching up or has just caught up, to its group and the producers.
+    LagNotice(Lag),
 }
 
 /// How the transport queues a message.
@@ -54,6 +56,7 @@ impl DataMessage {
             | Self::Acknowledgement(_)
             | Self::Manifest(_)
             | Self::Draft(_)
+            | Self::LagNotice(_)
             | Self::Request(_)
             | Self::Unavailable(_) => TrafficClass::Control,
         }

@@ -98,7 +98,8 @@ fn announce_chunk(context: &mut Context, stored: &mut StoredChunk) {
 
 fn send_to_group(context: &mut Context, id: ChunkId, message: DataMessage) {
     let mut members = context.group_peers().to_vec();
-    members.retain(|&member| member != id.stream.producer.into());
+    members
+        .retain(|&member| member != id.stream.producer.into() && context.receives_streams(member));
     // A producer may be about to seal a block.
     members.sort_by_key(|member| member.role != Role::Producer);
     context.send_message(members, message);

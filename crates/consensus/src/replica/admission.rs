@@ -87,12 +87,13 @@ impl Replica {
             .chain(self.applying.iter().map(|(_, proof)| proof.header().compute_id()))
             .chain(self.uncertified_blocks.iter().map(|block| block.id))
             .collect();
+        let keeps_final_blocks = self.certificates.final_block().height.0 <= height_limit;
         let high_view = self.certificates.high_qc().view();
         let discards = self.discard_branches(|Entry { block, voted_view, is_final, .. }| {
             let is_old = get_slot_distance(context, block) > 2 * context.timing.max_block_age;
             (is_old || excess_producer == Some(block.header().producer))
                 && !required_ids.contains(&block.id())
-                && !(*is_final && block.header().height.0 <= height_limit)
+                && !(*is_final && keeps_final_blocks)
                 && voted_view.is_none_or(|view| view < high_view)
         });
         discards.into_iter().for_each(|action| context.emit(action));

@@ -176,6 +176,7 @@ impl Replica {
             context.emit(Action::Execute(Task::Build { template, candidates }));
         }
         self.tree.mark_final_blocks(self.certificates.final_block());
+        self.report_lag(context);
         if self.load_snapshot(context) {
             return;
         }

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hinterland_dissemination::Lag;
 use hinterland_types::{Height, NodeId, ProofError};
 
 use super::Replica;
@@ -19,6 +20,11 @@ use crate::{ImportResult, Message, SnapshotRequest, SyncedBlock};
 const MAX_REPLAY_LAG: Duration = Duration::from_secs(1);
 /// A node that lacks more final blocks than this catches up instead of fetching them singly.
 const MAX_FETCHED_LAG: u64 = 2;
+/// A node that is further behind leaves the streams, until half of this remains. It bounds the memory
+/// of the blocks that wait for their ancestors.
+const MAX_STREAMED_LAG: Duration = Duration::from_secs(20);
+/// The same in blocks, on a chain with long block intervals.
+const MIN_STREAMED_BLOCKS: u64 = 16;
 const PROGRESS_REQUEST_COUNT: usize = 3;
 
 impl Replica {
@@ -58,6 +64,22 @@ impl Replica {
         if *gap.end() <= self.published_height && self.is_caught_up(context.chain, context.timing) {
             self.catch_up.handle_missing_blocks(context, gap);
         }
+    }
+
+    /// Tells the data path how far the node is behind. A node that can lead keeps the streams, because
+    /// a producer's pool consists of them, and a leader watches for late blocks.
+    pub(super) fn report_lag(&self, context: &mut Context) {
+        let Position { final_height, finalized, .. } = self.get_position();
+        let block_count =
+            MAX_STREAMED_LAG.div_duration_f64(context.chain.parameters().block_interval());
+        let divisor = if context.data.lag() == Lag::Long { 2 } else { 1 };
+        let is_long = final_height.0
+            > finalized.height.0 + MIN_STREAMED_BLOCKS.max(block_count as u64) / divisor;
+        context.data.set_lag(match self.is_lagging(context.chain, context.timing) {
+            true if is_long && !context.node.role.can_lead() => Lag::Long,
+            true => Lag::Short,
+            false => Lag::None,
+        });
     }
 
     /// Continues the download of a snapshot. Returns whether the executor should wait for it.

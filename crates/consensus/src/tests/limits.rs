@@ -194,7 +194,7 @@ fn finality_proof_with_too_many_headers_is_not_stored() {
     }
 }
 
-/// An outcome takes 1 byte in a frame and 16 in memory.
+/// An outcome takes 1 byte in a frame and 16 in memory. The buffer for the encoded ones grows by doubling.
 #[test]
 fn outcomes_without_confirmations_do_not_inflate_a_decoded_frame() {
     let block = build_block(0);
@@ -203,9 +203,14 @@ fn outcomes_without_confirmations_do_not_inflate_a_decoded_frame() {
         let results = Arc::new(FIXTURE.create_results(vec![Outcome::Settled; outcome_count]));
         let finalized = FinalizedBlock { block: block.clone(), results, proof: proof.clone() };
         let frame = encode(&Message::FinalizedBlocks(pack_blocks(&vec![finalized; block_count])));
-        let decode = || drop(borsh::from_slice::<Message>(&frame));
+        let decode = || {
+            let Ok(Message::FinalizedBlocks(blocks)) = borsh::from_slice(&frame) else {
+                panic!("the frame does not decode")
+            };
+            blocks.iter().for_each(|synced| drop(synced.decode(None)));
+        };
         let peak_bytes = allocation_counter::measure(decode).bytes_max;
-        assert!(peak_bytes < frame.len() as u64, "{} bytes took {peak_bytes}", frame.len());
+        assert!(peak_bytes < 2 * frame.len() as u64, "{} bytes took {peak_bytes}", frame.len());
     }
 }
 

@@ -14,7 +14,7 @@ use super::quorum::{QuorumTracker, get_round_trip};
 use crate::chunk::ChunkWriter;
 use crate::context::Context;
 use crate::store::{ChunkStore, Run, Stream};
-use crate::{Chunk, DataMessage, MAX_CHUNK_BYTES, RelayDuty, StreamId, StreamStatus};
+use crate::{Chunk, DataMessage, Lag, MAX_CHUNK_BYTES, RelayDuty, StreamId, StreamStatus};
 
 /// The bounds on the time for which a partial chunk waits for further batches.
 const MIN_FLUSH_DELAY: Duration = Duration::from_millis(3);
@@ -178,7 +178,15 @@ impl Relays {
         for group in context.topology.groups() {
             let mut relays = group.validators.clone();
             relays.shuffle(&mut random);
-            relays.retain(|&validator| context.is_connected(validator));
+            relays.retain(|&validator| context.receives_streams(validator));
+            // The others then relay at most twice as much.
+            let is_current =
+                |validator: &NodeId| context.lags.get_peer_lag(*validator) == Lag::None;
+            if relays.iter().copied().filter(is_current).count()
+                >= MIN_RELAY_COUNT.max(relays.len() / 2)
+            {
+                relays.retain(is_current);
+            }
             let mut times: Vec<_> = relays.iter().copied().map(get_time).collect();
             let is_small = times.len() < MIN_RELAY_COUNT;
             let fastest_count = if is_small { 1 } else { MIN_RELAY_COUNT.max(times.len() / 4) };
@@ -187,7 +195,9 @@ impl Relays {
                 relays.retain(|&relay| get_time(relay) >= min_time);
             }
             if relays.len() < min_relay_count {
-                selected.direct_recipients.extend(group.iter_members());
+                selected.direct_recipients.extend(
+                    group.iter_members().filter(|&member| context.receives_streams(member)),
+                );
             } else {
                 selected.groups.push(relays);
             }

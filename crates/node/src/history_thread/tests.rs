@@ -3,6 +3,8 @@ use hinterland_types::testing::{Fixture, FixtureConfig};
 use hinterland_types::{ProducerIndex, Role, Slot};
 use tempfile::TempDir;
 
+use hinterland_types::FinalizedBlock;
+
 use super::*;
 
 const NODE: NodeId = NodeId::new(Role::Validator, 0);

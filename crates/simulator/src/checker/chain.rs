@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hinterland_types::{Amount, BlockHeader, FinalizedBlock, Name, NodeId, Outcome, Role, encode};
+use hinterland_types::{
+    Amount, Block, BlockHeader, FinalizedBlock, Name, NodeId, Outcome, Role, encode,
+};
 
 use super::{Checker, Violation};
 use crate::host::Host;

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use hinterland_consensus::{SYNC_RESPONSE_CONFIRMATIONS, SyncItem, SyncStatus};
+use hinterland_dissemination::RelayDuty;
 
 use crate::support::*;
 
@@ -275,4 +276,101 @@ fn producer_that_returns_with_waiting_batches_ends_no_term() -> TestResult {
     cluster.run_for_ms(10_000)?;
     assert_eq!(cluster.final_blocks().iter().map(|entry| entry.term).max(), Some(Term(0)));
     cluster.run_until_converged()
+}
+
+/// What `LAGGARD` has received.
+#[derive(Debug, Default)]
+struct Ingress {
+    stream_bytes: usize,
+    /// The heights of the whole blocks that peers have sent.
+    block_heights: Vec<Height>,
+    write_set_count: usize,
+    relay_duty_count: usize,
+}
+
+/// Records what `LAGGARD` receives, and drops the messages to it that satisfy `is_dropped`.
+fn record_ingress(
+    cluster: &mut Cluster,
+    is_dropped: impl Fn(&Envelope) -> bool + 'static,
+) -> Rc<RefCell<Ingress>> {
+    let ingress = Rc::new(RefCell::new(Ingress::default()));
+    let shared_ingress = ingress.clone();
+    cluster.set_interceptor(move |envelope| {
+        let mut ingress = shared_ingress.borrow_mut();
+        match envelope.message {
+            _ if envelope.recipient != LAGGARD => {}
+            _ if is_dropped(&envelope) => return None,
+            Message::Data(DataMessage::Chunk(chunk, duty)) => {
+                ingress.stream_bytes += chunk.payload.len();
+                ingress.relay_duty_count += usize::from(*duty == RelayDuty::Forward);
+            }
+            Message::FinalizedBlocks(blocks) => {
+                let whole_blocks = blocks.iter().filter(|synced| synced.block.is_some());
+                ingress.block_heights.extend(whole_blocks.map(|synced| synced.get_height()));
+                ingress.write_set_count += blocks.iter().filter(|b| b.block.is_none()).count();
+            }
+            _ => {}
+        }
+        Some(Duration::ZERO)
+    });
+    ingress
+}
+
+fn is_sync_answer(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::FinalizedBlocks(_))
+}
+
+/// A second outage leaves a gap above the blocks that the streams have delivered.
+#[test]
+fn lagging_node_fetches_only_the_write_sets_of_the_blocks_that_it_holds() -> TestResult {
+    let mut cluster = start_cluster(ClusterConfig { load: FULL_LOAD, ..create_config(4) })?;
+    record_ingress(&mut cluster, |envelope| carries_data(envelope.message));
+    cluster.run_for_ms(2_000)?;
+    let first_height = Height(cluster.get_final_height().0 + 3);
+    record_ingress(&mut cluster, is_sync_answer);
+    cluster.run_for_ms(10_000)?;
+    let held_heights = first_height..cluster.get_final_height();
+    record_ingress(&mut cluster, |envelope| carries_data(envelope.message));
+    cluster.run_for_ms(2_000)?;
+    let ingress = record_ingress(&mut cluster, |_| false);
+    assert_catches_up(&mut cluster, &[LAGGARD], 15 * SECOND)?;
+    let Ingress { block_heights, write_set_count, .. } = ingress.take();
+    assert!(!block_heights.iter().any(|h| held_heights.contains(h)), "{block_heights:?}");
+    assert!(write_set_count >= 15, "write_set_count is {write_set_count}");
+    cluster.run_until_converged()
+}
+
+#[test]
+fn slow_validator_fetches_no_block_that_the_streams_have_delivered() -> TestResult {
+    let config = ClusterConfig { load: FULL_LOAD, ..create_config(4) };
+    let mut cluster = start_cluster(config.with_fault([LAGGARD], Fault::SlowReplay(SECOND)))?;
+    let ingress = record_ingress(&mut cluster, |_| false);
+    cluster.run_for_ms(10_000)?;
+    let Ingress { block_heights, write_set_count, .. } = ingress.take();
+    assert_eq!(block_heights, []);
+    assert!(write_set_count >= 10, "write_set_count is {write_set_count}");
+    Ok(())
+}
+
+#[test]
+fn lagging_validator_relays_nothing_and_leaves_the_streams_while_it_is_far_behind() -> TestResult {
+    let mut cluster = start_cluster(create_config(7))?;
+    cluster.kill_process(LAGGARD);
+    cluster.run_for_ms(8_000)?;
+    cluster.restore_process(LAGGARD);
+    for (wait_ms, expects_streams) in [(1_000, true), (12_000, false)] {
+        let ingress = record_ingress(&mut cluster, is_sync_answer);
+        cluster.run_for_ms(wait_ms)?;
+        ingress.take();
+        cluster.run_for_ms(4_000)?;
+        let ingress = ingress.take();
+        assert_eq!((ingress.stream_bytes > 0, ingress.relay_duty_count), (expects_streams, 0));
+    }
+    let ingress = record_ingress(&mut cluster, |_| false);
+    assert_catches_up(&mut cluster, &[LAGGARD], 20 * SECOND)?;
+    (1..3).for_each(|index| cluster.kill_process(validator(index)));
+    cluster.run_for_ms(5_000)?;
+    assert!(ingress.borrow().relay_duty_count > 0);
+    assert_slots_filled(&cluster, &[]);
+    Ok(())
 }
