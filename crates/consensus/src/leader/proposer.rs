@@ -3,6 +3,7 @@
 //! | Phase | The open proposal | It ends with |
 //! |---|---|---|
 //! | `Assigned` | Names a producer and a slot, ahead of the block | Its certificate, or a replacement |
+//! | `Reassigned` | Names a backup instead, because this node could not replay its block | The same |
 //! | `Named` | Names a backup's block, or a certified one again | The same |
 //! | `Fallback` | Names a fallback block | Its certificate, or a higher one |
 //!
@@ -29,6 +30,7 @@ const MAX_UNCERTIFIED_ROUNDS: u64 = 64;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Assigned { producer: ProducerIndex, slot: Slot },
+    Reassigned { producer: ProducerIndex, slot: Slot },
     Named(BlockRef),
     Fallback(BlockRef),
 }
@@ -196,7 +198,7 @@ impl Proposer {
             + context.timing.fallback_proposal_delay;
         // A backup's block gets a round trip for its certificate, however late it was proposed. Once a
         // validator has voted for it, the others also get the repair delay and a round trip to fetch it.
-        if matches!(phase, Phase::Named(_)) {
+        if matches!(phase, Phase::Named(_) | Phase::Reassigned { .. }) {
             let has_vote = inputs.votes.count_votes(proposal.data().view) > 0;
             let repair_time = (context.timing.resend_interval + 2 * context.timing.network_delay)
                 * u32::from(has_vote);
@@ -213,12 +215,23 @@ impl Proposer {
         {
             return Some((ReplacementReason::FallbackBlock, Phase::Fallback(block.to_ref())));
         }
-        let Phase::Assigned { .. } = phase else { return None };
+        let (Phase::Assigned { producer, slot } | Phase::Reassigned { producer, slot }) = *phase
+        else {
+            return None;
+        };
+        // A leader that is catching up cannot check a backup's block, so the validators alone do.
+        let may_reassign = matches!(phase, Phase::Assigned { .. })
+            && !replica.tree().is_executed(parent)
+            && inputs.votes.count_votes(proposal.data().view) == 0;
         if let Some(block) = proposal.find_block(replica.tree()) {
             let is_split = inputs.votes.poll_split(context, proposal.data().view);
             return is_split.then_some((ReplacementReason::SplitVotes, Phase::Named(block)));
         }
         self.assign_slot(context, inputs, parent);
+        if may_reassign {
+            let producer = self.scheduler.find_backup(context, inputs, producer, slot)?;
+            return Some((ReplacementReason::BackupBlock, Phase::Reassigned { producer, slot }));
+        }
         let block = self.scheduler.find_candidate(context, replica)?;
         Some((ReplacementReason::BackupBlock, Phase::Named(block)))
     }
@@ -245,7 +258,9 @@ impl Proposer {
         let mut absent = Vec::from_iter(context.chain.iter_node_ids(Role::Validator));
         absent.retain(|node| !inputs.votes.has_voted(ValidatorIndex(node.index), view));
         open.send_to(context, inputs.replica, &absent);
-        if let (Phase::Assigned { .. }, Some(block)) = (open.phase, open.executed_block) {
+        if let (Phase::Assigned { .. } | Phase::Reassigned { .. }, Some(block)) =
+            (open.phase, open.executed_block)
+        {
             // The next primary needs the block as its parent.
             let recipients = absent.into_iter().chain(context.iter_leaders());
             context.multicast(recipients, Message::ProposedBlock { view, block });
@@ -264,7 +279,7 @@ impl Proposer {
         let view = View { term: self.term, round: self.choose_round(context, justify.view())? };
         let now = context.now.monotonic;
         let (block, expected_at) = match phase {
-            Phase::Assigned { producer, slot } => {
+            Phase::Assigned { producer, slot } | Phase::Reassigned { producer, slot } => {
                 self.ahead_view = Some(view);
                 let block = Proposal::create_assignment(justify.block(), producer, slot);
                 (block, context.convert_to_instant(context.chain.get_slot_start(slot)))

@@ -150,6 +150,24 @@ impl Scheduler {
         result
     }
 
+    /// Returns the live producer that is likeliest to fill `slot` instead of `assigned`, once that is overdue.
+    pub(super) fn find_backup(
+        &self,
+        context: &Context,
+        Inputs { replica, detector, .. }: &Inputs,
+        assigned: ProducerIndex,
+        slot: Slot,
+    ) -> Option<ProducerIndex> {
+        let assignment = self.assignment.as_ref();
+        let assignment = assignment.filter(|a| a.slot == slot && context.is_due(a.deadline))?;
+        let backups = assignment.asked_producers.iter().copied().filter(|&producer| {
+            producer != assigned
+                && detector.is_alive(context, producer.into())
+                && !replica.is_offender(producer)
+        });
+        backups.min_by_key(|p| (self.miss_counts.get(p), context.chain.get_producer_rank(slot, *p)))
+    }
+
     /// Returns the requested block to propose, or else one to execute first.
     pub fn find_candidate(&self, context: &Context, replica: &Replica) -> Option<BlockRef> {
         let Assignment { parent, slot, asked_producers, .. } = self.assignment.as_ref()?;
