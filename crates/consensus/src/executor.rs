@@ -78,6 +78,8 @@ pub enum ExecutionReport {
     Built {
         template: BlockTemplate,
         result: Result<Arc<Block>, ExecutionError>,
+        /// Whether the parent was only a draft. The block then still has to be replayed.
+        is_on_draft: bool,
     },
 }
 
@@ -151,13 +153,13 @@ impl Executor {
                 self.ledger.merge_execution(fork.ledger, block.id());
             }
             ExecutionReport::DraftExecuted { .. } => self.ledger.merge_draft(fork.ledger),
-            ExecutionReport::Built { template, result } => {
+            ExecutionReport::Built { template, result, is_on_draft: false } => {
                 if result.as_ref().is_ok_and(|b| !self.ledger.merge_execution(fork.ledger, b.id()))
                 {
                     *result = Err(ExecutionError::UnknownParent { parent_id: template.parent.id });
                 }
             }
-            ExecutionReport::Undecodable { .. } => {}
+            ExecutionReport::Built { .. } | ExecutionReport::Undecodable { .. } => {}
         }
         report
     }
@@ -200,8 +202,10 @@ impl Executor {
             },
             Task::Build { template, candidates } => {
                 let key = self.producer_key.as_ref().expect("only a producer builds blocks");
-                let result = self.ledger.build_block(&template, &candidates, key);
-                ExecutionReport::Built { template, result }
+                let is_on_draft = self.ledger.is_only_drafted(template.parent.id);
+                let ledger = if is_on_draft { &mut self.ledger.clone() } else { &mut self.ledger };
+                let result = ledger.build_block(&template, &candidates, key);
+                ExecutionReport::Built { template, result, is_on_draft }
             }
             Task::Discard(block_id) => {
                 self.ledger.discard_block(block_id);

@@ -121,6 +121,11 @@ impl Ledger {
         Ok(self.draft.insert(execution.into()).header.clone())
     }
 
+    /// Returns whether only the execution of its draft stands for the block.
+    pub fn is_only_drafted(&self, block_id: BlockId) -> bool {
+        !self.is_executed(block_id) && self.find_execution(block_id).is_some()
+    }
+
     pub fn has_executed_draft(&self, block: &Block) -> bool {
         self.draft.as_ref().is_some_and(|draft| draft.header == *block.header())
     }
@@ -262,8 +267,10 @@ impl Ledger {
     }
 
     fn get_parent(&self, parent_id: BlockId) -> Result<(BlockRef, &State), ExecutionError> {
-        match self.executed.get(&parent_id) {
-            Some((block, execution)) => Ok((block.to_ref(), &execution.state)),
+        match self.find_execution(parent_id) {
+            Some(Execution { header, state, .. }) => {
+                Ok((BlockRef { height: header.height, slot: header.slot, id: parent_id }, state))
+            }
             None if parent_id == self.finalized.block.id => {
                 Ok((self.finalized.block, &self.finalized.state))
             }
@@ -272,11 +279,17 @@ impl Ledger {
     }
 
     fn get_history(&self, parent_id: BlockId) -> History<'_> {
-        let get_execution = |block_id| self.executed.get(&block_id).map(|(_, execution)| execution);
-        let ancestors = iter::successors(get_execution(parent_id), |child| {
-            get_execution(child.header.parent_id)
+        let ancestors = iter::successors(self.find_execution(parent_id), |child| {
+            self.find_execution(child.header.parent_id)
         });
-        History { ancestors: ancestors.map(Arc::as_ref).collect(), finalized: &self.finalized }
+        History { ancestors: ancestors.collect(), finalized: &self.finalized }
+    }
+
+    /// Also finds the draft, so that a producer can build a child before that block has arrived.
+    fn find_execution(&self, block_id: BlockId) -> Option<&Execution> {
+        let executed = self.executed.get(&block_id).map(|(_, execution)| &**execution);
+        executed
+            .or_else(|| self.draft.as_deref().filter(|draft| draft.header.compute_id() == block_id))
     }
 
     /// Admits every batch of `block`, and returns the block's template and its parent's state.

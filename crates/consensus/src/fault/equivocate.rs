@@ -92,7 +92,7 @@ impl Equivocate {
 impl Behaviour for Equivocate {
     fn filter_event(&mut self, context: &mut Context, event: Event) -> Option<Event> {
         match &event {
-            Event::Executed(ExecutionReport::Built { template, result }) => {
+            Event::Executed(ExecutionReport::Built { template, result, .. }) => {
                 let builds = &mut self.conflicting_builds;
                 let Some((_, conflicting)) = builds.extract_if(.., |b| b.0 == *template).next()
                 else {

@@ -1,4 +1,4 @@
-//! Tells every node what the producer has started to build.
+//! Tells the other nodes what the producer has started to build.
 
 use std::sync::Arc;
 
@@ -10,18 +10,16 @@ use crate::Message;
 use crate::context::Context;
 
 /// A smaller block is built in about the time in which its draft would be sent to every validator.
+/// Only the next primary gets it, and builds on it if the block is slow.
 const MIN_CONFIRMATIONS_PER_VALIDATOR: usize = 40;
 
-pub(super) fn broadcast_draft(
+pub(super) fn send_draft(
     context: &mut Context,
     template: &BlockTemplate,
     candidates: &[Arc<Batch>],
 ) {
     let confirmation_count: usize = candidates.iter().map(|batch| batch.trade_count()).sum();
     let validator_count = context.chain.count_nodes(Role::Validator);
-    if confirmation_count < MIN_CONFIRMATIONS_PER_VALIDATOR * validator_count {
-        return;
-    }
     let header = BlockHeader {
         epoch: context.chain.epoch(),
         height: template.parent.height.next(),
@@ -39,7 +37,12 @@ pub(super) fn broadcast_draft(
     };
     let draft =
         Draft::new(&header, candidates.to_vec()).expect("payload_root is that of the batches");
-    if let Some(manifest) = context.data.find_manifest(draft.as_block()) {
-        context.broadcast(Message::Data(DataMessage::Draft(manifest)));
+    let Some(manifest) = context.data.find_manifest(draft.as_block()) else { return };
+    let message = Message::Data(DataMessage::Draft(manifest));
+    let next_primary = context.chain.get_producer(template.slot.next(), 0);
+    if confirmation_count >= MIN_CONFIRMATIONS_PER_VALIDATOR * validator_count {
+        context.broadcast(message);
+    } else if next_primary != template.producer {
+        context.send(next_primary.into(), message);
     }
 }

@@ -3,17 +3,20 @@
 mod admission;
 mod draft;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_dissemination::{DataMessage, SlotStatus};
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::clock::RateLimiter;
-use hinterland_types::{Block, BlockHeader, NodeId, Nonce, ProducerIndex, Role, Slot, Term};
+use hinterland_types::{
+    Batch, Block, BlockHeader, BlockRef, Height, NodeId, Nonce, ProducerIndex, Role, Slot, Term,
+};
 
 pub(crate) use self::admission::handle_submission;
-use self::draft::broadcast_draft;
+use self::draft::send_draft;
 use crate::context::{Context, Ticker};
-use crate::replica::{BlockState, Demand, Replica, get_key};
+use crate::replica::{Demand, Replica, get_key};
 use crate::{BuildRequest, ExecutionReport, Instant, Message};
 
 pub(crate) struct Producer {
@@ -22,6 +25,8 @@ pub(crate) struct Producer {
     request: Option<BuildRequest>,
     /// The slot of the latest request, answered or not.
     requested_slot: Slot,
+    /// The slot of its latest block on a draft.
+    drafted_slot: Slot,
     /// The slots of its latest block that `is_overdue` has limited, and of its latest final one. No two
     /// final ones in a row are limited, or a faulty leader could keep all blocks small.
     limited_slot: Option<Slot>,
@@ -43,6 +48,7 @@ impl Producer {
             index,
             request: None,
             requested_slot: Slot(0),
+            drafted_slot: Slot(0),
             limited_slot: None,
             final_slot: Slot(0),
             is_building: false,
@@ -110,6 +116,7 @@ impl Producer {
         demand: &mut Demand,
     ) {
         self.complain_if_omitted(context, replica);
+        self.build_on_draft(context, replica, demand);
         self.request = self.request.or_else(|| self.predict_request(context, replica));
         self.requested_slot = self.request.map_or(self.requested_slot, |request| request.slot);
         let tree = replica.tree();
@@ -129,23 +136,60 @@ impl Producer {
         }
         self.request = None;
         // A new leader may ask for a block that the previous one has already received.
-        let mut existing = tree.iter_regular_children(parent, slot).filter(|entry| {
-            entry.block.header().producer == self.index && entry.state == BlockState::Executed
-        });
+        let children = tree.iter_regular_children(parent, slot);
+        let mut existing = children.filter(|entry| entry.block.header().producer == self.index);
         if let Some(manifest) = existing.find_map(|e| context.data.find_manifest(&e.block)) {
             return context.broadcast(Message::Data(DataMessage::Manifest(manifest)));
         }
-        self.attempt = self.attempt.wrapping_add(1) % BlockHeader::FALLBACK_ATTEMPT;
-        self.is_building = true;
         let is_limited = is_overdue && self.limited_slot != Some(self.final_slot);
         self.limited_slot = is_limited.then_some(slot).or(self.limited_slot);
         let ancestors = Vec::from_iter(tree.iter_ancestors(get_key(parent)).map(|e| &*e.block));
+        let status = SlotStatus { is_overdue, is_limited };
+        demand.builds.push(self.start_build(context, (parent, &ancestors), slot, status));
+    }
+
+    /// Builds this producer's own slot on the draft of a slow predecessor. Waiting for that block would
+    /// add a delay, a replay and a build to its 450 ms, so a rotation of slow producers would fall ever
+    /// further behind. See `journal/protocol/slow-rotation.md`.
+    fn build_on_draft(&mut self, context: &mut Context, replica: &Replica, demand: &mut Demand) {
+        let Some(&(ref draft, parent, executed_at)) = replica.find_pending_draft() else { return };
+        let slot = parent.slot.next();
+        if self.is_building
+            || [self.requested_slot, self.drafted_slot].contains(&slot)
+            || context.chain.get_producer(slot, 0) != self.index
+            || !context.poll_deadline(context.get_slot_deadline(slot, Duration::ZERO))
+            // A block that is about to arrive is worth no second execution of its child.
+            || !context.poll_deadline(executed_at + context.timing.reply_timeout)
+        {
+            return;
+        }
+        (self.requested_slot, self.drafted_slot) = (slot, slot);
+        let grandparent = (Height(parent.height.0 - 1), draft.header().parent_id);
+        let ancestors = replica.tree().iter_ancestors(grandparent).map(|entry| &*entry.block);
+        let ancestors = Vec::from_iter([&**draft.as_block()].into_iter().chain(ancestors));
+        demand.builds.push(self.start_build(
+            context,
+            (parent, &ancestors),
+            slot,
+            SlotStatus::default(),
+        ));
+    }
+
+    /// Selects the batches of a new block. `ancestors` are the unfinalized ones, from `parent` down.
+    fn start_build(
+        &mut self,
+        context: &mut Context,
+        (parent, ancestors): (BlockRef, &[&Block]),
+        slot: Slot,
+        status: SlotStatus,
+    ) -> (BlockTemplate, Vec<Arc<Batch>>) {
+        self.attempt = self.attempt.wrapping_add(1) % BlockHeader::FALLBACK_ATTEMPT;
+        self.is_building = true;
         let Self { index: producer, attempt, .. } = *self;
         let template = BlockTemplate { parent, slot, producer, attempt, size_limit: u32::MAX };
-        let status = SlotStatus { is_overdue, is_limited };
-        let candidates = context.data.select_batches(slot, &ancestors, status);
-        broadcast_draft(context, &template, &candidates);
-        demand.builds.push((template, candidates));
+        let candidates = context.data.select_batches(slot, ancestors, status);
+        send_draft(context, &template, &candidates);
+        (template, candidates)
     }
 
     /// Returns the request that the leader is about to send, if this producer's slot has started.

@@ -7,7 +7,7 @@ use hinterland_types::{Block, BlockHeader, BlockRef, Draft, ProducerIndex};
 
 use super::Replica;
 use crate::context::Context;
-use crate::{Action, Task};
+use crate::{Action, Instant, Task};
 
 #[derive(Default)]
 pub(super) struct Drafts {
@@ -15,9 +15,23 @@ pub(super) struct Drafts {
     received: BTreeMap<ProducerIndex, Draft>,
     /// The header of the latest draft whose execution has started.
     started: Option<BlockHeader>,
+    /// The latest executed draft, the block that it yields, and when its execution ended.
+    executed: Option<(Draft, BlockRef, Instant)>,
 }
 
 impl Drafts {
+    /// The last block of an epoch has no child there, so its draft is not kept.
+    pub fn record_result(
+        &mut self,
+        context: &Context,
+        draft: &Draft,
+        header: Option<&BlockHeader>,
+    ) {
+        let header = header.filter(|header| header.node_change.is_none());
+        self.executed =
+            header.map(|header| (draft.clone(), header.to_ref(), context.now.monotonic));
+    }
+
     /// Returns whether a draft other than that of `block` has started at its height.
     pub fn has_other_draft(&self, block: &Block) -> bool {
         let header = block.header();
@@ -31,9 +45,19 @@ impl Replica {
         self.drafts.received.insert(draft.header().producer, draft);
     }
 
+    /// Returns the executed draft, the block that it yields and when its execution ended, while no
+    /// regular block of that height has arrived.
+    pub fn find_pending_draft(&self) -> Option<&(Draft, BlockRef, Instant)> {
+        self.drafts.executed.as_ref().filter(|(_, block, _)| {
+            let mut headers = self.tree.iter_entries().map(|entry| entry.block.header());
+            headers.all(|header| header.height != block.height || header.is_fallback())
+        })
+    }
+
     /// Drops the drafts that can save no time any more.
     pub(super) fn remove_obsolete_drafts(&mut self) {
-        let Drafts { received, started } = &mut self.drafts;
+        let Drafts { received, started, executed } = &mut self.drafts;
+        executed.take_if(|(_, block, _)| block.height <= self.tree.finalized().height);
         let started_height = started.as_ref().map(|header| header.height);
         let last_height = started_height.unwrap_or_default().max(self.tree.finalized().height);
         received.retain(|_, draft| draft.header().height > last_height);

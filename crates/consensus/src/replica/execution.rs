@@ -133,7 +133,9 @@ impl Replica {
                 self.tree.set_old_rules(block, *has_old_rules);
                 self.tree.set_state(block, BlockState::Executed);
             }
-            ExecutionReport::Built { result: Ok(block), .. } if !block.header().is_fallback() => {
+            ExecutionReport::Built { result: Ok(block), is_on_draft: false, .. }
+                if !block.header().is_fallback() =>
+            {
                 self.store_early(context, block);
                 self.tree.insert_block(block.clone());
                 self.tree.set_state(block, BlockState::Executed);
@@ -159,6 +161,7 @@ impl Replica {
             }
             ExecutionReport::DraftExecuted { draft, result } => {
                 self.tasks.finish_draft(context, draft, result.as_deref().ok());
+                self.drafts.record_result(context, draft, result.as_deref().ok());
             }
             ExecutionReport::Undecodable { reason } => {
                 let (sender, _) = self.applying.take().expect("a write set was being applied");

@@ -160,13 +160,25 @@ fn gap_stays_under_5_s_with_nine_mute_leaders_and_a_bare_quorum_that_replays_in_
 }
 
 #[test]
-#[should_panic(expected = "missed slots")]
 fn seven_producers_that_take_450_ms_keep_their_slots_at_full_load_and_the_greatest_delay() {
     let link = LinkQuality::with_delay_ms(50, 50);
     let config = ClusterConfig { link, load: FULL_LOAD, ..create_config(4) };
     let mut cluster = Cluster::new(config.with_fault((0..7).map(producer), SLOW_BLOCKS));
     cluster.run_for_ms(120_000).unwrap();
     assert_slots_filled(&cluster, &[]);
+}
+
+/// Such small blocks have a draft only for the next primary.
+#[test]
+fn seven_producers_that_take_450_ms_do_not_fall_behind_at_a_light_load() -> TestResult {
+    let config = ClusterConfig { link: LinkQuality::with_delay_ms(50, 50), ..create_config(4) };
+    let mut cluster = Cluster::new(config.with_fault((0..7).map(producer), SLOW_BLOCKS));
+    cluster.run_for_ms(120_000)?;
+    assert_slots_filled(&cluster, &[]);
+    let FinalBlock { block, finalized_at, .. } = cluster.final_blocks().last().unwrap();
+    let age = *finalized_at - SECOND / 2 * block.header().slot.0 as u32;
+    assert!(age < Duration::from_millis(750), "the last block was final after {age:?}");
+    Ok(())
 }
 
 #[test]
@@ -432,7 +444,6 @@ fn no_slot_is_skipped_when_six_producers_take_630_ms() {
 
 /// `leader-1` starts its term before it has the latest blocks, so it cannot replay and name a backup's block.
 #[test]
-#[should_panic(expected = "missed slots")]
 fn backup_fills_the_slot_of_a_mute_primary_while_the_leader_catches_up() {
     let mut cluster =
         start_cluster(create_config(4).with_fault([producer(2)], Fault::Mute)).unwrap();
