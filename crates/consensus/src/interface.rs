@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use hinterland_dissemination::{Statistics, VerificationReport, VerificationTask};
 use hinterland_types::{
-    ArchivedHeights, Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof,
-    Hash, Height, NodeId, NodeKeys, NodeStatus, Nonce, PendingChange,
-    ReadinessSignature, Regions, Restore, SafetyRecord, SubmissionError,
+    ArchivedHeights, Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof, Hash,
+    Height, NodeId, NodeKeys, NodeStatus, Nonce, PendingChange, ReadinessSignature, Regions,
+    Restore, SafetyRecord, SubmissionError,
 };
 
 use crate::{

@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_dissemination::{DataMessage, TrafficClass};
 use hinterland_types::{
     AggregateSignature, ArchivedHeights, Block, BlockHeader, BlockId, BlockRef, Epoch, EpochProof,
-    Evidence, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, ProducerIndex,
-    QuorumCertificate, ReadinessSignature, Signable, Signature, SignatureShare, SignedHeader,
-    SignedProposal, Slot, Term, TimeoutCertificate, Timestamp, View, Vote,
+    Evidence, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, ProducerIndex, QuorumCertificate,
+    ReadinessSignature, Signable, Signature, SignatureShare, SignedHeader, SignedProposal, Slot,
+    Term, TimeoutCertificate, Timestamp, View, Vote,
 };
 
 use crate::{

@@ -76,14 +76,16 @@ fn backups_of_an_overdue_slot_together_build_no_more_than_a_quorum_replays_in_ti
     Ok(())
 }
 
-/// Each block takes about 600 ms, so the chain repeatedly falls three slots behind.
+/// Each block takes about 600 ms and its draft is even later, so the chain repeatedly falls three slots behind.
 #[test]
 fn chain_that_falls_behind_discards_no_block() -> TestResult {
     let link = LinkQuality::with_delay_ms(40, 50);
     let config = ClusterConfig { link, ..create_config(4) };
     let fault = Fault::Slow(Duration::from_millis(540));
     let mut cluster = start_cluster(config.with_fault((0..7).map(producer), fault))?;
-    let blocks = record_built_blocks(&mut cluster, |_| Duration::ZERO);
+    let blocks = record_built_blocks(&mut cluster, |envelope| {
+        SECOND * u32::from(matches!(envelope.message, Message::Data(DataMessage::Draft(_))))
+    });
     cluster.run_for_ms(30_000)?;
     assert!(cluster.get_final_height().0 < 60, "the chain has not fallen behind");
     let mut blocks = blocks.take();

@@ -432,7 +432,6 @@ fn no_slot_of_100_ms_is_skipped_when_a_primary_is_mute() {
 
 /// Each block is just in time, so no backup is asked.
 #[test]
-#[should_panic(expected = "skipped slots")]
 fn no_slot_is_skipped_when_six_producers_take_630_ms() {
     let fault = Fault::Slow(Duration::from_millis(630));
     let mut cluster =

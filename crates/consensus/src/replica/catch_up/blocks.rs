@@ -18,7 +18,7 @@ pub const MAX_WINDOW_BLOCKS: u64 = 512;
 /// About 30 s of the chain at 40,000 trades/s, so that every member of a group has a block to fetch.
 const WINDOW_BYTES: u64 = 64 * 1024 * 1024;
 /// The size of a request for several blocks.
-const TARGET_RESPONSE_BYTES: u64 = 256 * 1024;
+const TARGET_RESPONSE_BYTES: u64 = 128 * 1024;
 
 struct BufferedBlock {
     sender: NodeId,
