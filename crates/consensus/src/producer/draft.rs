@@ -10,7 +10,7 @@ use crate::Message;
 use crate::context::Context;
 
 /// A smaller block is built in about the time in which its draft would be sent to every validator.
-/// Only the next primary gets it, and builds on it if the block is slow.
+/// If it starts late, the next primary alone gets the draft, and may build on it.
 const MIN_CONFIRMATIONS_PER_VALIDATOR: usize = 40;
 
 pub(super) fn send_draft(
@@ -39,10 +39,11 @@ pub(super) fn send_draft(
         Draft::new(&header, candidates.to_vec()).expect("payload_root is that of the batches");
     let Some(manifest) = context.data.find_manifest(draft.as_block()) else { return };
     let message = Message::Data(DataMessage::Draft(manifest));
+    let is_late = context.get_slot_age(template.slot) > context.timing.network_delay;
     let next_primary = context.chain.get_producer(template.slot.next(), 0);
     if confirmation_count >= MIN_CONFIRMATIONS_PER_VALIDATOR * validator_count {
         context.broadcast(message);
-    } else if next_primary != template.producer {
+    } else if is_late && next_primary != template.producer {
         context.send(next_primary.into(), message);
     }
 }
