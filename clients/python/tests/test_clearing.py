@@ -2,6 +2,7 @@
 
 import copy
 import importlib.resources
+import json
 from decimal import Decimal
 
 import httpx
@@ -10,7 +11,7 @@ import xmlschema
 from pycamt.parser import Camt053Parser
 
 from devnet import create_trade, run_command, start_devnet
-from hinterland import AccessDeniedError, VerificationError
+from hinterland import AccessDeniedError, VerificationError, verify_receipt
 from hinterland.books import verify_book
 
 STATEMENT = """<?xml version="1.0" encoding="UTF-8"?>
@@ -26,7 +27,7 @@ STATEMENT = """<?xml version="1.0" encoding="UTF-8"?>
 @pytest.fixture(scope="module")
 def cleared_devnet():
     """utility-000 has paid its obligation of the cycle `first`, and owes 75 in `second`."""
-    with start_devnet("--participants", 2, "--block-interval-ms", 100) as devnet:
+    with start_devnet("--participants", 4, "--block-interval-ms", 100) as devnet:
         devnet.apply_transaction("set-collateral", "utility-000", 500)
         devnet.apply_transaction("set-risk-price", "zone-0", 10)
         with devnet.create_client("exchange") as client:
@@ -101,3 +102,32 @@ def test_import_reads_the_same_payment_as_another_parser(cleared_devnet, tmp_pat
     [expected] = Camt053Parser(text.encode()).get_transactions()
     assert (Decimal(row["amount"]), expected["CreditDebitIndicator"]) == (Decimal(expected["Amount"]), "CRDT")
     assert (row["participant"], row["direction"], row["cycle"]) == ("utility-000", "from_participant", "second")
+
+
+def test_lookup_and_feed_report_a_cancellation_and_a_transfer(cleared_devnet, tmp_path):
+    trade = create_trade(buyer="utility-002", seller="utility-003")
+    with cleared_devnet.create_client("exchange") as agent, cleared_devnet.create_client("utility-003") as seller:
+        agent.submit([trade]).wait_until_resolved()
+        status = agent.find_trade(*trade.identity)
+        assert (status.status, seller.list_cancellations()) == ("settled", [])
+        (tmp_path / "receipt.json").write_text(json.dumps(status.result.create_receipt()))
+        cleared_devnet.apply_transaction("cancel-trade", tmp_path / "receipt.json", "--replacement-id", "new")
+        run_command("keygen", "--role", "participant", "--output", tmp_path / "fees")
+        cleared_devnet.apply_transaction("open-house-account", "fees", "--public-key", tmp_path / "fees.public.json")
+        cleared_devnet.apply_transaction("transfer", "utility-003", "fees", 2, "--reference", "fee")
+
+        assert [client.find_trade(*trade.identity).status for client in (agent, seller)] == ["cancelled"] * 2
+        assert [item.trade for item in seller.list_cancellations()] == [trade]
+        assert [item.trade for item in agent.list_cancellations("utility-003")] == [None]
+        assert (
+            verify_receipt(
+                cleared_devnet.load_chain(),
+                seller.find_trade("utility-002", "utility-003", "new").result.create_receipt(),
+            ).outcome
+            == "settled"
+        )
+        settled = seller.list_settled_trades(trade.delivery_start.date()).settlements
+        assert [item.trade.trade_id for item in settled] == [trade.trade_id, "new"]
+        entries = [entry for block in seller.read_feed() for entry in block.entries]
+        changes = [(entry["event"]["type"], Decimal(entry["cash_change"])) for entry in entries]
+        assert changes == [("cancellation", -75), ("transfer", -2)]

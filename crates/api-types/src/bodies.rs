@@ -95,6 +95,8 @@ pub enum TradeState {
     CreditRejected,
     Expired,
     Withdrawn,
+    /// The trade settled, as `receipt` proves, and the operators have cancelled it.
+    Cancelled,
 }
 
 /// The response of `GET /v1/trades/{buyer}/{seller}/{trade_id}`, for an auditor or a participant

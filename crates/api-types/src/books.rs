@@ -1,13 +1,16 @@
 //! A participant's book, and the books of the whole clearing house.
 
 use hinterland_types::{
-    Account, AccountProof, Amount, BlockHeader, Book, ClearingProof, Cycle, CycleLine,
-    FinalityProof, Hash, Headroom, Height, Name, Obligation, ProofError,
+    Account, AccountProof, Amount, BlockHeader, Book, Cancellation, ClearingProof, Cycle,
+    CycleLine, FinalityProof, Hash, Headroom, Height, Name, Obligation, ProofError,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::AccountRow;
 use crate::accounts::compute_accounts_root;
+
+/// A page of `GET /v1/clearing/feed` ends with the block that reaches this length.
+pub const HOUSE_PAGE_BYTES: usize = 4 << 20;
 
 /// The response of `GET /v1/accounts/{participant}/book`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +28,9 @@ pub struct BookResponse {
     /// Present with the parameter `with_paid_obligations`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub paid_obligations: Option<Vec<Obligation>>,
+    /// Present with the parameter `with_cancellations`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cancellations: Option<Vec<Cancellation>>,
     pub proof: ClearingProof,
     pub finality_proof: FinalityProof,
 }
@@ -40,6 +46,7 @@ impl BookResponse {
         proof.verify(header)?;
         proof.verify_book(book, account_proof.leaf_count, &self.merkle_path)?;
         self.paid_obligations.iter().try_for_each(|paid| book.verify_paid_obligations(paid))?;
+        self.cancellations.iter().try_for_each(|list| book.verify_cancellations(list))?;
         let headroom = Headroom::new(account, book);
         ProofError::check_field("headroom", self.headroom, headroom.headroom)?;
         Ok(headroom)

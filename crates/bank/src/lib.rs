@@ -16,7 +16,9 @@ pub use self::camt::{BankTransaction, parse_statement};
 pub use self::cycle_csv::write_cycle_csv;
 pub use self::matching::{ObligationIndex, split_into_actions};
 pub use self::pain::{PayoutOrder, write_payout_order};
-pub use self::payment_csv::{PaymentFileOptions, parse_payments, write_unmatched_csv};
+pub use self::payment_csv::{
+    PaymentFileOptions, parse_payments, parse_transfers, write_unmatched_csv,
+};
 
 /// Writes whole cents with two decimals, and any other amount with five.
 pub fn format_amount(amount: Amount) -> String {

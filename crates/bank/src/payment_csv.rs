@@ -1,11 +1,11 @@
-//! Tables of payments. The list of unmatched bank entries is one, once it names the participants.
+//! Tables of payments and transfers. The list of unmatched bank entries is one of payments, once it names the participants.
 
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
 use hinterland_reports::escape_formula;
 use hinterland_trade_import::{DecimalMark, NumberFormat, is_scientific_notation, normalize_name};
-use hinterland_types::{PaymentDirection, PaymentRow};
+use hinterland_types::{Name, PaymentDirection, PaymentRow, TransferRow};
 
 use crate::table::Table;
 use crate::{BankTransaction, format_amount};
@@ -25,18 +25,9 @@ pub struct PaymentFileOptions {
 
 /// Reads the columns `participant`, `direction`, `amount`, `reference` and optionally `cycle`.
 pub fn parse_payments(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec<PaymentRow>> {
-    let Table { separator, rows, has_final_line_ending } = Table::parse(bytes, COLUMNS, 4)?;
-    let (Some((_, [.., first_currency])), Some((last_number, _))) = (rows.first(), rows.last())
-    else {
-        bail!("the file has no rows");
-    };
-    ensure!(
-        has_final_line_ending || options.assume_complete,
-        "the file may be cut off within row {last_number}, because it has no line ending; if the \
-         file is complete, add one or pass --assume-complete"
-    );
-    let amounts = rows.iter().map(|(number, [_, _, amount, ..])| (*number, amount.as_str()));
-    let number_format = NumberFormat::select(options.decimal_mark, separator, amounts);
+    let table = Table::parse(bytes, COLUMNS, 4)?;
+    let number_format = options.check_table(&table, 2)?;
+    let (_, [.., first_currency]) = &table.rows[0];
     let parse_row = |[participant, direction, amount, reference, cycle, currency]: &[String; 6]| {
         ensure!(
             currency.eq_ignore_ascii_case(first_currency),
@@ -61,14 +52,12 @@ pub fn parse_payments(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec<
                 .unwrap_or(reference)
                 .parse()
                 .context("reference")?,
-            cycle: (!cycle.is_empty()).then(|| cycle.parse()).transpose().context("cycle")?,
+            cycle: parse_cycle(cycle)?,
         };
         row.check_values()?;
         Ok(row)
     };
-    rows.iter()
-        .map(|(number, cells)| parse_row(cells).with_context(|| format!("row {number}")))
-        .collect()
+    table.convert_rows(parse_row)
 }
 
 /// Each item is the name of a file, one of its transactions, and why that has no payment.
@@ -102,4 +91,43 @@ pub fn write_unmatched_csv(
         writer.write_record(cells.map(|cell| escape_formula(&cell.replace([';', '\t'], " "))))?;
     }
     Ok(writer.flush()?)
+}
+
+/// Reads the columns `participant`, `amount` and optionally `cycle`. A debit is negative.
+pub fn parse_transfers(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec<TransferRow>> {
+    let table = Table::parse(bytes, ["participant", "amount", "cycle"], 2)?;
+    let number_format = options.check_table(&table, 1)?;
+    let parse_row = |[participant, amount, cycle]: &[String; 3]| {
+        let row = TransferRow {
+            participant: participant.parse().context("participant")?,
+            amount: number_format.parse_number(amount).context("amount")?,
+            cycle: parse_cycle(cycle)?,
+        };
+        row.check_values()?;
+        Ok(row)
+    };
+    table.convert_rows(parse_row)
+}
+
+fn parse_cycle(text: &str) -> Result<Option<Name>> {
+    (!text.is_empty()).then(|| text.parse()).transpose().context("cycle")
+}
+
+impl PaymentFileOptions {
+    /// Refuses a table that is empty or may be truncated, and returns the format of its amounts.
+    fn check_table<const N: usize>(
+        &self,
+        table: &Table<N>,
+        amount_index: usize,
+    ) -> Result<NumberFormat> {
+        let (last_number, _) = table.rows.last().context("the file has no rows")?;
+        ensure!(
+            table.has_final_line_ending || self.assume_complete,
+            "the file may be cut off within row {last_number}, because it has no line ending; if the \
+             file is complete, add one or pass --assume-complete"
+        );
+        let amounts =
+            table.rows.iter().map(|(number, cells)| (*number, cells[amount_index].as_str()));
+        Ok(NumberFormat::select(self.decimal_mark, table.separator, amounts))
+    }
 }

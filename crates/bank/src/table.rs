@@ -13,6 +13,14 @@ pub struct Table<const N: usize> {
 }
 
 impl<const N: usize> Table<N> {
+    /// An error names its row.
+    pub fn convert_rows<T>(&self, convert: impl Fn(&[String; N]) -> Result<T>) -> Result<Vec<T>> {
+        self.rows
+            .iter()
+            .map(|(number, cells)| convert(cells).with_context(|| format!("row {number}")))
+            .collect()
+    }
+
     /// Selects `columns`, of which the first `required_count` must exist. The others are empty if absent.
     pub fn parse(bytes: &[u8], columns: [&str; N], required_count: usize) -> Result<Self> {
         let text = encoding_rs::UTF_8.decode(bytes).0.replace("\r\n", "\n").replace('\r', "\n");

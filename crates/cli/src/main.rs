@@ -75,6 +75,8 @@ enum Command {
     /// Prints the clearing house's verified totals as JSON, for an operator or an auditor.
     Books(session::SessionArgs),
     Cycle(commands::cycle::Args),
+    CashStatement(commands::cash_statement::Args),
+    CloseOut(commands::close_out::Args),
     ImportStatement(commands::import_statement::Args),
     Audit(commands::audit::Args),
     Evidence(commands::evidence::Args),
@@ -124,6 +126,8 @@ fn main() -> ExitCode {
         Command::Headroom(args) => commands::books::print_headroom(args),
         Command::Obligations(args) => commands::books::print_obligations(args),
         Command::Books(args) => commands::books::print_books(args),
+        Command::CashStatement(args) => commands::cash_statement::run(args),
+        Command::CloseOut(args) => commands::close_out::run(args),
         Command::Cycle(args) => commands::cycle::run(args),
         Command::ImportStatement(args) => commands::import_statement::run(args),
         Command::Audit(args) => commands::audit::run(args),

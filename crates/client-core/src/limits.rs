@@ -3,14 +3,14 @@
 
 use hinterland_api_types::{
     AccountResponse, AccountsResponse, BlockRangesResponse, BlockResponse, BookResponse,
-    ChangeResponse, Diagnosis, DirectoryResponse, EpochsResponse, HeadsResponse,
+    ChangeResponse, Diagnosis, DirectoryResponse, EpochsResponse, HOUSE_PAGE_BYTES, HeadsResponse,
     HouseBooksResponse, LookupResponse, MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_LOOKUP_IDENTITIES,
     MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, MAX_SETTLEMENT_PAGE_TRADES, SearchResponse, StatusResponse,
     TimingsResponse, TradeResponse, TransactionResponse,
 };
 use hinterland_types::{
-    BlockHeader, Chain, MAX_CYCLE_COUNT, MAX_OPEN_ITEMS_PER_PAGE, MAX_PARTICIPANT_COUNT,
-    OpenItemsResponse,
+    BlockHeader, Chain, MAX_BLOCK_BYTES, MAX_CYCLE_COUNT, MAX_OPEN_ITEMS_PER_PAGE,
+    MAX_PARTICIPANT_COUNT, OpenItemsResponse,
 };
 use serde::de::DeserializeOwned;
 
@@ -35,6 +35,8 @@ pub const BASE_PAGE_BYTES: usize = MAX_PROOF_BYTES
     + MAX_PAGE_BLOCKS * MAX_BYTES_PER_PAGE_BLOCK;
 /// A trade with its block's height and timestamp is shorter than a leaf.
 pub const MAX_SETTLEMENT_PAGE_BYTES: usize = KIB + MAX_SETTLEMENT_PAGE_TRADES * MAX_BYTES_PER_LEAF;
+/// The results of a block are shorter than the limit on its batches.
+pub const MAX_HOUSE_PAGE_BYTES: usize = HOUSE_PAGE_BYTES + 2 * MAX_BLOCK_BYTES;
 const MAX_ACCOUNT_JSON_BYTES: usize = 512;
 const VALUES_PER_ACCOUNT: usize = 6;
 const MAX_DIRECTORY_VALUE_COUNT: usize = 2_000_000;
@@ -155,10 +157,11 @@ impl JsonResponse for AccountsResponse {
     }
 }
 
-/// An obligation takes at most 256 bytes, and a participant has one per cycle.
+/// An obligation takes at most 256 bytes, and a participant has one per cycle. The rest holds
+/// 100,000 cancellations of ordinary length.
 impl JsonResponse for BookResponse {
     fn get_max_bytes(_: &Chain) -> usize {
-        MAX_PROOF_BYTES + MAX_CYCLE_COUNT as usize * 256
+        64 * MIB + MAX_CYCLE_COUNT as usize * 256
     }
 }
 

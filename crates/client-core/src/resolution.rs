@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hinterland_types::{
-    BlockHeader, BlockId, Height, Name, Outcome, Receipt, Trade, VerifiedResults,
+    BlockHeader, BlockId, Height, Name, Outcome, Receipt, ResultLocation, Trade, VerifiedResults,
 };
 
 /// One verified result of a final block. A clone shares the block's proof.
@@ -39,6 +39,13 @@ impl ResultHandle {
 
     pub fn height(&self) -> Height {
         self.results.header().height
+    }
+
+    pub fn location(&self) -> ResultLocation {
+        ResultLocation {
+            height: self.height(),
+            leaf_index: self.results.results()[self.index].leaf_index,
+        }
     }
 
     pub fn block_id(&self) -> BlockId {

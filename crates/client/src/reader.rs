@@ -3,10 +3,12 @@
 mod accounts;
 mod blocks;
 mod books;
+mod cancellations;
 mod current_height;
 mod download;
 mod earlier_results;
 mod history;
+mod house_feed;
 mod monitoring;
 mod query;
 mod screening;
@@ -30,9 +32,11 @@ use tokio::sync::OnceCell;
 
 pub use self::accounts::*;
 pub use self::books::*;
+pub use self::cancellations::*;
 pub use self::download::*;
 pub use self::earlier_results::ResultFinder;
 pub use self::history::*;
+pub use self::house_feed::*;
 pub(crate) use self::query::{check_min_height, convert_answer};
 pub use self::screening::Objection;
 pub(crate) use self::search::ResultSearch;
@@ -56,6 +60,16 @@ pub enum Credentials {
     Token(Token),
     /// Only public data can be read.
     Anonymous,
+}
+
+impl Credentials {
+    fn get_name(&self) -> Option<Name> {
+        match self {
+            Self::Key { name, .. } => Some(*name),
+            Self::Token(token) => Some(token.subject()),
+            Self::Anonymous => None,
+        }
+    }
 }
 
 /// A value that is proven against the final block at `height`.

@@ -2,11 +2,13 @@
 //! with its offline replay. `docs/members.md` and `docs/auditing.md` describe their use.
 
 mod audit;
+mod cash_statement;
 mod export;
 mod local_day;
 mod statement;
 
 pub use audit::*;
+pub use cash_statement::*;
 pub use export::*;
 pub use local_day::*;
 pub use statement::*;

@@ -9,8 +9,8 @@ use std::io::{self, Write};
 use std::str::FromStr;
 
 use hinterland_types::{
-    Amount, BlockHeader, BlockId, Chain, ChainId, DateTime, Height, Name, Outcome, ParseError,
-    Price, Quantity, ResultRef, TradeRef,
+    Amount, BlockHeader, BlockId, Chain, ChainId, DateTime, Height, Name, ParseError, Price,
+    Quantity, TradeEvent, TradeRef,
 };
 use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
@@ -91,6 +91,9 @@ pub struct TradeRow<'a> {
     price_per_mwh: Price,
     cash: Amount,
     height: Height,
+    block_time: DateTime,
+    /// The row reverses an earlier one.
+    is_cancellation: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -111,6 +114,7 @@ pub struct StatementSummary {
     pub height: Height,
     pub block_id: BlockId,
     pub block_time: DateTime,
+    /// The number of rows of trades and cancellations.
     pub trade_count: u64,
     pub net_cash: Amount,
 }
@@ -151,21 +155,21 @@ impl<W: Write> StatementWriter<W> {
         Ok(Self { output, scope, summary, local_times, positions: BTreeMap::new() })
     }
 
-    /// Writes the trade of `result`, which is final at `height`, if the statement includes it.
-    pub fn add_result(&mut self, height: Height, result: ResultRef) -> io::Result<()> {
-        if result.outcome != Outcome::Settled {
-            return Ok(());
-        }
-        self.add_trade(height, result.trade)
+    pub fn includes_trade(&self, trade: TradeRef) -> bool {
+        trade.has_party(self.scope.participant) && self.scope.day.has_delivery(trade)
     }
 
-    /// Writes `trade`, which settled at `height`, if the statement includes it.
-    pub fn add_trade(&mut self, height: Height, trade: TradeRef) -> io::Result<()> {
-        if !trade.has_party(self.scope.participant) || !self.scope.day.has_delivery(trade) {
+    /// Writes a row if the statement includes the trade. That of a cancellation has the opposite
+    /// quantity and cash.
+    pub fn add_event(&mut self, event: TradeEvent) -> io::Result<()> {
+        let TradeEvent { height, block_time, mut trade, is_cancellation } = event;
+        if !self.includes_trade(trade.to_ref()) {
             return Ok(());
         }
-        let trade_periods = get_trade_periods(trade);
-        let trade = trade.to_trade();
+        if is_cancellation {
+            trade.quantity_mwh.0 = -trade.quantity_mwh.0;
+        }
+        let trade_periods = get_trade_periods(trade.to_ref());
         let day_periods = self.scope.day.periods();
         let (side, counterparty, sign) = if trade.buyer == self.scope.participant {
             ("buy", trade.seller, 1)
@@ -194,6 +198,8 @@ impl<W: Write> StatementWriter<W> {
             price_per_mwh: trade.price_per_mwh,
             cash: Amount(if starts_on_day { -sign * trade.compute_amount().0 } else { 0 }),
             height,
+            block_time,
+            is_cancellation,
         };
         self.summary.net_cash.0 += row.cash.0;
         self.summary.trade_count += 1;

@@ -72,6 +72,10 @@ impl Token {
         Self { signature: chain.sign(key, &claims), claims }
     }
 
+    pub fn subject(&self) -> Name {
+        self.claims.subject
+    }
+
     pub fn expiry(&self) -> Timestamp {
         self.claims.expiry
     }

@@ -1,7 +1,7 @@
 """Client and receipt verifier for the Hinterland settlement ledger. It trusts the genesis file and no node."""
 
 from hinterland.accounts import Account, AccountList, Position
-from hinterland.books import Book, Obligation
+from hinterland.books import Book, Cancellation, Obligation
 from hinterland.chain import Chain
 from hinterland.client import Client
 from hinterland.day_heads import Settlement
@@ -29,6 +29,7 @@ __all__ = [
     "Account",
     "AccountList",
     "Book",
+    "Cancellation",
     "Chain",
     "Client",
     "Confirmation",

@@ -1,7 +1,7 @@
 """Verification of a participant's headroom and obligations against a final header's `state_root`."""
 
 from dataclasses import dataclass
-from datetime import date
+from datetime import date, datetime
 from decimal import Decimal
 
 from hinterland import formats
@@ -10,13 +10,16 @@ from hinterland.encoding import (
     AMOUNT_SCALE,
     Json,
     convert_to_units,
+    encode_time,
     encode_u32,
     encode_u64,
     parse_decimal,
+    parse_time,
     require_type,
 )
 from hinterland.errors import require_equal
 from hinterland.merkle import PartialTree, compute_trie_root, hash_leaf, hash_node
+from hinterland.trade import Trade
 
 _BUCKET_SIZE = 8
 
@@ -39,6 +42,18 @@ class Obligation:
         if self.paid_amount == self.amount:
             return "paid"
         return "part_paid" if self.paid_amount else "due"
+
+
+@dataclass(frozen=True, slots=True)
+class Cancellation:
+    """The operators have reversed the trade whose result is the leaf `leaf_index` at `settlement_height`."""
+
+    settlement_height: int
+    leaf_index: int
+    height: int
+    block_time: datetime
+    trade: Trade | None
+    """An agent gets `None`."""
 
 
 @dataclass(frozen=True)
@@ -85,6 +100,26 @@ def _verify_paid_obligations(paid_root: str, obligations: Json) -> None:
 
     root = compute_trie_root(sorted(entries), _BUCKET_SIZE, hash_bucket)
     require_equal("the computed paid_root", root.hex(), paid_root)
+
+
+def verify_cancellations(book: Json, items: Json, *, needs_trades: bool) -> list[Cancellation]:
+    """Checks that `items` are all cancellations of `book`, which `verify_book` has accepted."""
+    head = bytes(32)
+    cancellations = []
+    for item in require_type(items, list):
+        location, trade = item["location"], None
+        if (details := item["details"]) is not None:
+            content = formats.encode_hash(details["transaction_id"]) + formats.encode_trade(details["trade"])
+            digest = formats.compute_hash("hinterland/cancellation-details", content)
+            require_equal("the computed details_digest", digest.hex(), item["details_digest"])
+            trade = Trade.from_json(details["trade"])
+        require_equal("the presence of details", trade is not None or not needs_trades, True)
+        link = head + formats.encode_location(location) + encode_u64(item["height"]) + encode_time(item["block_time"])
+        head = formats.compute_hash("hinterland/cancellation", link + formats.encode_hash(item["details_digest"]))
+        time = parse_time(item["block_time"])
+        cancellations.append(Cancellation(location["height"], location["leaf_index"], item["height"], time, trade))
+    require_equal("the computed cancellations_head", head.hex(), book["cancellations_head"])
+    return cancellations
 
 
 def verify_book(chain_id: bytes, header: Json, response: Json, participant: str, *, with_paid: bool) -> Book:

@@ -9,7 +9,7 @@ from decimal import Decimal
 from typing import Self
 
 from hinterland.accounts import Account, AccountList
-from hinterland.books import Book
+from hinterland.books import Book, Cancellation
 from hinterland.chain import Chain
 from hinterland.cursor import FeedCursor
 from hinterland.encoding import Json, encode_name
@@ -139,10 +139,28 @@ class Client:
         encode_name(buyer)
         encode_name(seller)
         validate_trade_id(trade_id)
-        if day is None:
-            return self._reader.find_trade((buyer, seller, trade_id), self._prepare_read())
         party = seller if self._signer.name == seller else buyer
-        return self._reader.find_settled_trade(party, (buyer, seller, trade_id), _check_day(day), self._prepare_read())
+        identity, day = (buyer, seller, trade_id), day if day is None else _check_day(day)
+        deadline = self._prepare_read()
+        if day is None:
+            status = self._reader.find_trade(identity, deadline)
+        else:
+            status = self._reader.find_settled_trade(party, identity, day, deadline)
+        if status.result is not None and status.status == "settled":
+            cancellations = self._reader.list_cancellations(party, deadline, needs_trades=False)
+            locations = {(item.settlement_height, item.leaf_index) for item in cancellations}
+            if (status.result.height, status.result.leaf_index) in locations:
+                return TradeStatus("cancelled", result=status.result)
+        return status
+
+    def list_cancellations(self, participant: str | None = None) -> list[Cancellation]:
+        """Returns all cancelled trades of `participant`, by default the signer. It is proven that none is missing."""
+        participant = participant or self._signer.name
+        encode_name(participant)
+        deadline = self._prepare_read()
+        _, directory = self._reader.get_directory(deadline)
+        is_agent = participant != self._signer.name and self._signer.name in directory
+        return self._reader.list_cancellations(participant, deadline, needs_trades=not is_agent)
 
     def list_settled_trades(
         self, day: date, participant: str | None = None, *, height: int | None = None
@@ -150,6 +168,7 @@ class Client:
         """Returns all settled trades of `participant`, by default the signer, whose delivery starts on the UTC `day`.
 
         It is proven that none is missing up to `height`, which is by default the latest.
+        The list includes those that `list_cancellations` returns.
         """
         participant = participant or self._signer.name
         encode_name(participant)

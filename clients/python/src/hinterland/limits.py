@@ -20,8 +20,8 @@ MAX_DIRECTORY_BYTES = 64 << 20
 MAX_ACCOUNTS_BYTES = MAX_DIRECTORY_BYTES + 10_000 * 512
 # A head takes at most 200 bytes, so this holds those of 100 years.
 MAX_HEADS_BYTES = MAX_PROOF_BYTES + (7 << 20)
-# 50,000 obligations.
-MAX_BOOK_BYTES = MAX_PROOF_BYTES + 50_000 * 256
+# 100,000 cancellations of ordinary length, and 50,000 obligations.
+MAX_BOOK_BYTES = (64 << 20) + 50_000 * 256
 _MAX_EPOCH_PROOF_BYTES = 256 << 10
 MAX_EPOCHS_BYTES = 64 * _MAX_EPOCH_PROOF_BYTES
 _MAX_POSITION_BYTES = 160

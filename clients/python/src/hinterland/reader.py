@@ -25,7 +25,7 @@ from hinterland.accounts import (
     verify_positions,
     verify_settings,
 )
-from hinterland.books import Book, verify_book
+from hinterland.books import Book, Cancellation, verify_book, verify_cancellations
 from hinterland.chain import Chain, FinalBlock
 from hinterland.current_height import HeightSynchronizer
 from hinterland.cursor import FeedCursor
@@ -58,7 +58,10 @@ _MIN_PAGE_BLOCKS = 100
 @dataclass(frozen=True)
 class TradeStatus:
     status: str
-    """A final outcome, `pending` or `unknown`. A lookup with a day gives `settled` or `not_settled`."""
+    """A final outcome, `pending` or `unknown`. A lookup with a day gives `settled` or `not_settled`.
+
+    A settled trade that the operators have reversed is `cancelled`, with the original `result`.
+    """
     result: FinalResult | None = None
     pending: Confirmation | None = None
     height: int | None = None
@@ -163,6 +166,15 @@ class Reader:
             parameter = "true" if with_paid else "false"
             header, response = self._read_state(node, path, limits.MAX_BOOK_BYTES, with_paid_obligations=parameter)
             return verify_book(self._chain.id, header, response, participant, with_paid=with_paid)
+
+        return self._call_nodes(request, deadline)
+
+    def list_cancellations(self, participant: str, deadline: float, *, needs_trades: bool) -> list[Cancellation]:
+        def request(node: str) -> list[Cancellation]:
+            path = f"/v1/accounts/{participant}/book"
+            header, response = self._read_state(node, path, limits.MAX_BOOK_BYTES, with_cancellations="true")
+            verify_book(self._chain.id, header, response, participant, with_paid=False)
+            return verify_cancellations(response["book"], response["cancellations"], needs_trades=needs_trades)
 
         return self._call_nodes(request, deadline)
 

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::Response;
 use hinterland_api_types::{BookResponse, ErrorCode, HouseBooksResponse};
 use hinterland_ledger::LedgerView;
-use hinterland_types::{ClearingProof, Headroom, Height, Name};
+use hinterland_types::{Cancellation, ClearingProof, Headroom, Height, Name};
 
 use super::accounts::find_participant_index;
 use super::{JSON_MEDIA_TYPE, SharedState};
@@ -23,13 +23,17 @@ pub struct BookQuery {
     #[serde(default)]
     #[param(required = false)]
     with_paid_obligations: bool,
+    /// Whether the response also has the cancelled trades. An agent gets them without `details`.
+    #[serde(default)]
+    #[param(required = false)]
+    with_cancellations: bool,
     /// Every route has this parameter.
     #[serde(default)]
     #[param(ignore)]
     min_height: Height,
 }
 
-/// Returns a participant's headroom, collateral, exposure and obligations, with proofs.
+/// Returns a participant's headroom, collateral, obligations and cancellations, with proofs.
 #[utoipa::path(
     get, path = "/v1/accounts/{participant}/book",
     params(("participant" = Name, Path), BookQuery),
@@ -54,6 +58,12 @@ pub async fn get_book(
         view.prove_account(participant).expect("the participant has an account");
     account_proof.recent_changes.clear();
     let (book, merkle_path) = view.prove_book(index);
+    let is_agent = agents.contains(&caller.subject());
+    let copy_cancellation = |cancellation: &Cancellation| Cancellation {
+        details: cancellation.details.clone().filter(|_| !is_agent),
+        ..*cancellation
+    };
+    let list_cancellations = || view.iter_cancellations(index).map(copy_cancellation).collect();
     let height = view.block().height;
     Ok(Json(state.apply_fault(BookResponse {
         height,
@@ -63,6 +73,7 @@ pub async fn get_book(
         book,
         merkle_path,
         paid_obligations: query.with_paid_obligations.then(|| view.list_paid_obligations(index)),
+        cancellations: query.with_cancellations.then(list_cancellations),
         proof,
         finality_proof: state.blocks.load_proof(height).await?,
     })))

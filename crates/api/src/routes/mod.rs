@@ -11,6 +11,7 @@ mod evidence;
 mod export;
 mod feed;
 mod feed_page;
+mod house_feed;
 mod lookup;
 mod monitoring;
 mod open_items;
@@ -56,6 +57,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(accounts::list_positions))
         .routes(routes!(books::get_book))
         .routes(routes!(books::get_house_books))
+        .routes(routes!(house_feed::get_house_feed_page))
         .routes(routes!(open_items::list_open_items))
         .routes(routes!(settlements::get_heads))
         .routes(routes!(settlements::list_settlements))

@@ -6,10 +6,13 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use axum::http::Version;
 use axum::response::Response;
+use hinterland_ledger::LedgerView;
 use hinterland_reports::{
     JsonStatement, LocalDay, StatementFormat, StatementScope, StatementWriter,
 };
-use hinterland_types::{Height, Name, Slot};
+use hinterland_types::{
+    Cancellation, DateTime, DeliveryDay, Height, Name, Outcome, Slot, TradeEvent,
+};
 
 use super::accounts::find_participant_index;
 use super::{JSON_MEDIA_TYPE, SharedState};
@@ -76,7 +79,7 @@ pub async fn get_statement(
     }
     let min_height = query.height.max(query.min_height).unwrap_or_default().max(Height(1));
     let view = caller.get_readable_view(&state, min_height).await?;
-    let reader = MemberReader::new(find_participant_index(view.directory(), participant)?);
+    find_participant_index(view.directory(), participant)?;
     let proof = state.blocks.load_proof(query.height.unwrap_or(view.block().height)).await?;
     let scope = StatementScope { participant, day, header: proof.header().clone() };
     let (media_type, format) = match query.format {
@@ -84,19 +87,29 @@ pub async fn get_statement(
         ResponseFormat::Csv => ("text/csv; charset=utf-8", StatementFormat::Csv),
     };
     let response = stream_scan(state, &caller, media_type, move |state, output| {
-        write_statement(state, scope, reader, format, output)
+        write_statement(state, &view, scope, format, output)
     });
     response.await
 }
 
 fn write_statement(
     state: &ServerState,
+    view: &LedgerView,
     scope: StatementScope,
-    mut reader: MemberReader,
     format: StatementFormat,
     output: &mut ScanOutput,
 ) -> ApiResult<()> {
-    let heights = find_trading_heights(state, &scope)?;
+    let participant_index = find_participant_index(view.directory(), scope.participant)?;
+    let mut reader = MemberReader::new(participant_index);
+    let mut heights = find_trading_heights(state, &scope)?;
+    let last_height = scope.header.height;
+    // The operators can book a trade long after its gate has closed.
+    let Range { start, end } = scope.day.get_possible_starts();
+    let days = [start, end].map(DeliveryDay::containing);
+    let heads = view.prove_heads(scope.participant).map(|proof| proof.heads).unwrap_or_default();
+    let heads = heads.iter().filter(|head| (days[0]..=days[1]).contains(&head.day));
+    heights.end =
+        heads.map(|head| head.last_height.min(last_height).0 + 1).fold(heights.end, u64::max);
     let sender = output.get_ref().clone();
     let mut writer = StatementWriter::new(&state.chain, scope, format, output)?;
     let mut flushed_at = Instant::now();
@@ -108,13 +121,37 @@ fn write_statement(
             height = next_height;
             continue;
         }
-        reader.visit_results(&state.blocks, height, |result| writer.add_result(height, result))?;
+        let mut trades = Vec::new();
+        reader.visit_results(&state.blocks, height, |result| {
+            let is_selected =
+                result.outcome == Outcome::Settled && writer.includes_trade(result.trade);
+            trades.extend(is_selected.then(|| result.trade.to_trade()));
+            Ok(())
+        })?;
+        if !trades.is_empty() {
+            let block_time = DateTime(
+                state.chain.get_slot_start(state.blocks.read_proof(height)?.header().slot),
+            );
+            for trade in trades {
+                writer.add_event(TradeEvent {
+                    height,
+                    block_time,
+                    trade,
+                    is_cancellation: false,
+                })?;
+            }
+        }
         if flushed_at.elapsed() >= FLUSH_INTERVAL {
             flushed_at = Instant::now();
             writer.flush()?;
         }
         height = height.next();
     }
+    let cancellations =
+        view.iter_cancellations(participant_index).filter_map(Cancellation::to_event);
+    cancellations
+        .filter(|event| event.height <= last_height)
+        .try_for_each(|event| writer.add_event(event))?;
     Ok(writer.finish().map(drop)?)
 }
 

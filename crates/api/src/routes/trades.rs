@@ -41,9 +41,9 @@ pub async fn get_trade(
     let identity = TradeIdentity { buyer, seller, trade_id };
     let (view, status) = find_trade_status(&state, &caller, &identity, query.min_height).await?;
     let height = view.block().height;
-    let response = match status {
+    let mut response = match status {
         TradeStatus::Unknown if state.node.lacks_expired_trades() => {
-            let location = find_recorded_result(&state, view, &identity).await?;
+            let location = find_recorded_result(&state, view.clone(), &identity).await?;
             create_final_response(height, &identity, state.blocks.load_receipt(location).await?)?
         }
         TradeStatus::Unknown => {
@@ -58,6 +58,12 @@ pub async fn get_trade(
             create_final_response(height, &identity, state.blocks.load_receipt(location).await?)?
         }
     };
+    if let Some(Receipt { height, leaf_index, .. }) = response.receipt
+        && let Some(buyer_index) = view.directory().find_participant_index(buyer)
+        && view.find_cancellation(buyer_index, ResultLocation { height, leaf_index }).is_some()
+    {
+        response.status = TradeState::Cancelled;
+    }
     Ok(Json(state.apply_fault(response)))
 }
 

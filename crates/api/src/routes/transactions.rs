@@ -8,7 +8,7 @@ use hinterland_api_types::{ClearingResponse, DirectoryResponse, ErrorCode, Trans
 use hinterland_ledger::{InvalidBlock, LedgerView};
 use hinterland_types::{
     AdminAction, Authority, Batch, BatchError, Height, MAX_BATCH_LIFETIME, MAX_EXAMINED_SIGNATURES,
-    Name, PublicKey, ResultLocation, SignedTransaction, Slot, Timestamp, Transaction,
+    Name, Outcome, PublicKey, ResultLocation, SignedTransaction, Slot, Timestamp, Transaction,
     TransactionError, TransactionId, TransactionOutcome,
 };
 
@@ -59,6 +59,7 @@ pub async fn submit_transaction(
         batch.verify(&state.chain, view.directory())?;
         admit_transaction(transaction).await?;
         check_action(&view, &transaction.action)?;
+        check_cancelled_trade(&state, &view, &transaction.action).await?;
         if !query.allow_similar_reference {
             check_similar_payment(&view, &transaction.action)?;
         }
@@ -146,6 +147,33 @@ fn check_action(view: &LedgerView, action: &AdminAction) -> ApiResult<()> {
         }
         error => ApiError::new(ErrorCode::InvalidTransaction, error),
     })
+}
+
+/// Refuses the cancellation of a trade that this node's blocks contradict, as after a restore. The ledger
+/// cannot check it, and neither can a node that lacks the block.
+async fn check_cancelled_trade(
+    state: &ServerState,
+    view: &LedgerView,
+    action: &AdminAction,
+) -> ApiResult<()> {
+    let AdminAction::CancelTrade { trade, location, .. } = action else { return Ok(()) };
+    let &ResultLocation { height, leaf_index } = location;
+    if height > view.block().height {
+        let message =
+            format_args!("the cancelled trade's height {height} is not final on this node");
+        return Err(ApiError::new(ErrorCode::HeightNotReached, message));
+    }
+    let Ok(block) = state.blocks.load_block(height).await else { return Ok(()) };
+    let result = block.tree.get_result(leaf_index);
+    if !result
+        .is_some_and(|result| result.outcome == Outcome::Settled && result.trade == trade.to_ref())
+    {
+        let message = format_args!(
+            "leaf_index {leaf_index} at height {height} is not the settlement of trade"
+        );
+        return Err(ApiError::new(ErrorCode::InvalidTransaction, message));
+    }
+    Ok(())
 }
 
 /// Refuses a payment that is probably an earlier one with a mistyped reference.

@@ -3,6 +3,7 @@ use std::sync::Arc;
 use hinterland_api_types::*;
 use hinterland_types::testing::{get_utility_name, parse_name};
 use hinterland_types::*;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -82,4 +83,61 @@ async fn books_of_the_house_verify_only_if_they_are_complete() {
         alter(&mut altered);
         assert!(verify(&altered).unwrap_err().to_string().contains(expected), "{expected}");
     }
+}
+
+#[tokio::test]
+async fn book_and_statement_report_a_cancellation_and_a_late_replacement() {
+    let mut server = TestServer::start().await;
+    let [trade, replacement] =
+        ["t", "new"].map(|trade_id| server.fixture.create_trade(trade_id, 0, 1));
+    let action =
+        AdminAction::SetCreditLimit { participant: get_utility_name(2), credit_limit: Amount(0) };
+    let batch = Batch::from_transaction(server.fixture.sign_transaction(action, Slot(1)), Slot(1));
+    server.finalize_block(&[batch.unwrap().into()]);
+    let rejected = server.fixture.create_trade("rejected", 2, 0);
+    let block =
+        server.finalize_block(&[server.sign_batch("exchange", vec![rejected, trade.clone()])]);
+    let location = ResultLocation { height: Height(2), leaf_index: block.header().leaf_count - 1 };
+    let fixture = server.fixture.clone();
+    let sign_cancellation = |trade: &Trade, slot| {
+        let replacement = Some(Trade { price_per_mwh: Price(700), ..replacement.clone() }.into());
+        fixture.sign_transaction(
+            AdminAction::CancelTrade { trade: trade.clone().into(), location, replacement },
+            slot,
+        )
+    };
+    let false_terms = sign_cancellation(&Trade { duration_min: 30, ..trade.clone() }, Slot(1));
+    let answer = server.post("/v1/transactions", "", json!(false_terms)).await;
+    answer.assert_error(400, "invalid_transaction", "is not the settlement");
+
+    // Every gate of the trade's day has closed by then, even an extended one.
+    server.min_slot = Slot(5 * 96 * 1_800);
+    let batch =
+        Batch::from_transaction(sign_cancellation(&trade, server.min_slot), server.min_slot);
+    let block = server.finalize_block(&[batch.unwrap().into()]);
+    let path = "/v1/accounts/utility-000/statements/2030-01-02?time_zone=UTC";
+    let statement: Value = server.get(path, "auditor").await.parse();
+    let rows = statement["trades"].as_array().unwrap().iter();
+    let rows = Vec::from_iter(
+        rows.map(|r| json!([r["trade_id"], r["is_cancellation"], r["quantity_mwh"], r["cash"]])),
+    );
+    let expected = json!([
+        ["t", false, "1.000", "-50.00000"],
+        ["new", false, "1.000", "-7.00000"],
+        ["t", true, "-1.000", "50.00000"]
+    ]);
+    assert_eq!((json!(rows), &statement["summary"]["net_cash"]), (expected, &json!("-7.00000")));
+    assert_eq!(statement["trades"][2]["block_time"], "2030-01-06T00:00:00Z");
+    let earlier: Value = server.get(&format!("{path}&height=2"), "auditor").await.parse();
+    assert_eq!(earlier["summary"]["net_cash"], "-50.00000");
+
+    let path = "/v1/accounts/utility-001/book?with_cancellations=true";
+    let verify = |response: &BookResponse| response.verify(block.header(), get_utility_name(1));
+    let for_agent: BookResponse = server.get(path, "exchange").await.parse();
+    assert!(verify(&for_agent).is_ok() && for_agent.cancellations.unwrap()[0].details.is_none());
+    let mut response: BookResponse = server.get(path, "utility-001").await.parse();
+    assert!(verify(&response).is_ok());
+    response.cancellations.as_mut().unwrap()[0].details.as_mut().unwrap().trade.duration_min = 30;
+    assert!(verify(&response).is_err());
+    assert!(verify(&BookResponse { cancellations: Some(Vec::new()), ..response }).is_err());
 }

@@ -1,5 +1,7 @@
 //! `headroom`, `obligations` and `books`.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use hinterland_client::Verified;
 use hinterland_types::{Amount, Headroom, Height, ObligationStatus};
@@ -61,6 +63,9 @@ pub fn print_books(args: SessionArgs) -> Result<()> {
         session.runtime.block_on(session.reader.get_house_books())?;
     let sum_field =
         |select: fn(&Headroom) -> Amount| Amount(books.headrooms.iter().map(|h| select(h).0).sum());
+    let house_accounts = books.headrooms.iter().filter(|entry| entry.is_house_account);
+    let house_accounts =
+        BTreeMap::from_iter(house_accounts.map(|entry| (entry.participant, entry.cash_balance)));
     let summary = json!({
         "height": height,
         "currency": books.terms.currency,
@@ -69,6 +74,7 @@ pub fn print_books(args: SessionArgs) -> Result<()> {
         "open_cash": sum_field(|entry| entry.cash_balance),
         "unpaid_from_participants": sum_field(|entry| entry.unpaid_from_participant),
         "unpaid_to_participants": sum_field(|entry| entry.unpaid_to_participant),
+        "house_accounts": house_accounts,
         "collateral": sum_field(|entry| entry.collateral),
     });
     print_line(format_args!("{summary:#}"))

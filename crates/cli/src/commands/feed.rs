@@ -1,3 +1,4 @@
+use std::borrow::Cow;
 use std::fmt;
 use std::io::{self, BufWriter, Write};
 use std::str::FromStr;
@@ -6,10 +7,10 @@ use std::thread;
 
 use anyhow::{Result, bail};
 use hinterland_api_types::FeedCursor;
-use hinterland_client::{BlockActivity, FeedError};
+use hinterland_client::{BlockActivity, FeedError, HouseActivity};
 use hinterland_types::{
-    AdminAction, Chain, ClearingEntry, DateTime, Height, Name, Outcome, ParseError, Trade,
-    TransactionOutcome, impl_serde_as_text,
+    AdminAction, Chain, ClearingEntry, DateTime, Height, Name, Outcome, ParseError, Timestamp,
+    Trade, Transaction, TransactionDetails, TransactionId, TransactionOutcome, impl_serde_as_text,
 };
 
 use super::UsageError;
@@ -30,6 +31,9 @@ pub struct Args {
     /// Waits for new blocks instead of exiting at the latest one
     #[arg(long)]
     follow: bool,
+    /// Prints every member's final results and entries, and all transactions, for an operator or an auditor
+    #[arg(long)]
+    all: bool,
 }
 
 /// A position in the feed: `HEIGHT-INDEX:BLOCK_ID`, or `HEIGHT:BLOCK_ID` at the end of a block.
@@ -99,39 +103,124 @@ struct Event<'a> {
 #[derive(serde::Serialize)]
 #[serde(untagged)]
 enum EventContent<'a> {
-    Trade { status: Outcome, submitter: Name, trade: &'a Trade },
-    Transaction { status: TransactionOutcome, action: &'a AdminAction },
-    Entry { status: TransactionOutcome, entry: &'a ClearingEntry },
+    Trade {
+        status: Outcome,
+        submitter: Name,
+        trade: Cow<'a, Trade>,
+    },
+    Transaction {
+        status: TransactionOutcome,
+        transaction_id: TransactionId,
+        action: &'a AdminAction,
+        #[serde(flatten)]
+        details: Option<TransactionDetails>,
+    },
+    Entry {
+        status: TransactionOutcome,
+        participant: Name,
+        entry: &'a ClearingEntry,
+    },
 }
 
-/// Lists the proven events first, so that no node can change their cursors.
-fn iter_events(block: &BlockActivity) -> impl Iterator<Item = Event<'_>> {
-    let describe_trade =
-        |status, submitter, trade| EventContent::Trade { status, submitter, trade };
-    let results = block.results.iter().filter(|result| result.outcome.is_final());
-    let results = results.map(move |r| describe_trade(r.outcome, r.submitter, &r.trade));
-    let transactions = block.transactions.iter().map(|transaction| EventContent::Transaction {
-        status: TransactionOutcome::Applied,
-        action: &transaction.action,
-    });
-    let status = TransactionOutcome::Applied;
-    let entries = block.entries.iter().map(move |entry| EventContent::Entry { status, entry });
-    let awaiting =
-        block.awaiting.iter().map(move |c| describe_trade(Outcome::Pending, c.submitter, &c.trade));
-    results.chain(transactions).chain(entries).chain(awaiting).zip(0..).map(
-        |(content, event_index)| {
-            let cursor = Cursor { block: block.cursor(), event_index: Some(event_index) };
-            Event { cursor, height: block.height, block_time: DateTime(block.timestamp), content }
-        },
-    )
+impl<'a> EventContent<'a> {
+    fn for_transaction(
+        (transaction, status, details): (
+            &'a Transaction,
+            TransactionOutcome,
+            Option<TransactionDetails>,
+        ),
+    ) -> Self {
+        let transaction_id = transaction.compute_id();
+        Self::Transaction { status, transaction_id, action: &transaction.action, details }
+    }
+
+    fn for_entry((participant, entry): (Name, &'a ClearingEntry)) -> Self {
+        Self::Entry { status: TransactionOutcome::Applied, participant, entry }
+    }
+}
+
+/// One block of a member's feed, or of the feed of all members.
+trait FeedBlock: Sized + Send + 'static {
+    async fn read_page(session: &Session, cursor: FeedCursor) -> Result<Vec<Self>, FeedError>;
+
+    fn get_position(&self) -> (FeedCursor, Timestamp);
+
+    fn iter_contents(&self, member: Name) -> impl Iterator<Item = EventContent<'_>>;
+}
+
+impl FeedBlock for BlockActivity {
+    async fn read_page(session: &Session, cursor: FeedCursor) -> Result<Vec<Self>, FeedError> {
+        session.reader.read_feed_page(session.name, cursor).await
+    }
+
+    fn get_position(&self) -> (FeedCursor, Timestamp) {
+        (self.cursor(), self.timestamp)
+    }
+
+    /// Lists the proven events first, so that no node can change their cursors.
+    fn iter_contents(&self, member: Name) -> impl Iterator<Item = EventContent<'_>> {
+        let describe_trade = |status, submitter, trade| EventContent::Trade {
+            status,
+            submitter,
+            trade: Cow::Borrowed(trade),
+        };
+        let results = self.results.iter().filter(|result| result.outcome.is_final());
+        let results = results.map(move |r| describe_trade(r.outcome, r.submitter, &r.trade));
+        let transactions = self.transactions.iter().map(|t| (t, TransactionOutcome::Applied, None));
+        let entries =
+            self.entries.iter().map(move |entry| EventContent::for_entry((member, entry)));
+        let awaiting = self
+            .awaiting
+            .iter()
+            .map(move |c| describe_trade(Outcome::Pending, c.submitter, &c.trade));
+        results
+            .chain(transactions.map(EventContent::for_transaction))
+            .chain(entries)
+            .chain(awaiting)
+    }
+}
+
+impl FeedBlock for HouseActivity {
+    async fn read_page(session: &Session, cursor: FeedCursor) -> Result<Vec<Self>, FeedError> {
+        session.reader.read_house_feed_page(cursor).await
+    }
+
+    fn get_position(&self) -> (FeedCursor, Timestamp) {
+        (self.cursor, self.timestamp)
+    }
+
+    fn iter_contents(&self, _: Name) -> impl Iterator<Item = EventContent<'_>> {
+        let results =
+            self.iter_results().filter(|result| result.outcome.is_final()).map(|result| {
+                let trade = Cow::Owned(result.trade.to_trade());
+                EventContent::Trade { status: result.outcome, submitter: result.submitter, trade }
+            });
+        let transactions = self.iter_transactions().map(EventContent::for_transaction);
+        results.chain(transactions).chain(self.iter_entries().map(EventContent::for_entry))
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
     let session = if args.follow { args.session.connect() } else { args.session.open() }?;
+    if args.all {
+        session.require_auditor()?;
+        return print_feed::<HouseActivity>(&session, &args, Height(0));
+    }
     let Some(admission_height) = session.find_admission_height() else {
-        bail!(UsageError(format!("--as {} is not a participant, so it has no feed", session.name)));
+        let name = session.name;
+        bail!(UsageError(format!(
+            "--as {name} is not a participant, so it has no feed except --all"
+        )));
     };
-    let start = verify_start(&session, args.after, args.follow)?;
+    print_feed::<BlockActivity>(&session, &args, admission_height)
+}
+
+fn print_feed<B: FeedBlock>(
+    session: &Session,
+    args: &Args,
+    admission_height: Height,
+) -> Result<()> {
+    let start = verify_start(session, args.after, args.follow)?;
     let cursor = match start.get_last_complete_block(&session.reader.chain()) {
         cursor if cursor.height < admission_height => {
             session.reader.create_cursor(admission_height)
@@ -140,8 +229,9 @@ pub fn run(args: Args) -> Result<()> {
     };
     // One page is printed while the next is fetched.
     let (sender, pages) = mpsc::sync_channel(1);
-    let printer = thread::spawn(move || print_pages(pages, start));
-    let end = fetch_pages(&session, cursor, args.follow, sender);
+    let member = session.name;
+    let printer = thread::spawn(move || print_pages::<B>(pages, member, start));
+    let end = fetch_pages(session, cursor, args.follow, sender);
     printer.join().expect("the printer does not panic")?;
     eprintln!("Continue with --after {}", end?);
     Ok(())
@@ -168,16 +258,16 @@ fn verify_start(session: &Session, cursor: Cursor, should_follow: bool) -> Resul
 }
 
 /// Returns the cursor after the last page, once the feed has ended or `pages` is closed.
-fn fetch_pages(
+fn fetch_pages<B: FeedBlock>(
     session: &Session,
     mut cursor: FeedCursor,
     should_follow: bool,
-    pages: SyncSender<Vec<BlockActivity>>,
+    pages: SyncSender<Vec<B>>,
 ) -> Result<FeedCursor> {
     // The last height is fixed, so that a busy chain cannot prolong the run.
     let last_height = session.reader.get_verified_height();
     while should_follow || cursor.height < last_height {
-        let request = session.reader.read_feed_page(session.name, cursor);
+        let request = B::read_page(session, cursor);
         let blocks = match session.runtime.block_on(request) {
             Err(FeedError::Read(error)) if should_follow => {
                 warn_unless_refused(error)?;
@@ -186,7 +276,7 @@ fn fetch_pages(
             result => result?,
         };
         match blocks.last() {
-            Some(last) => cursor = last.cursor(),
+            Some(last) => cursor = last.get_position().0,
             None => session.runtime.block_on(session.reader.wait_for_height(cursor.height.next())),
         }
         if pages.send(blocks).is_err() {
@@ -196,10 +286,16 @@ fn fetch_pages(
     Ok(cursor)
 }
 
-fn print_pages(pages: Receiver<Vec<BlockActivity>>, start: Cursor) -> Result<()> {
+fn print_pages<B: FeedBlock>(pages: Receiver<Vec<B>>, member: Name, start: Cursor) -> Result<()> {
     let mut stdout = BufWriter::new(io::stdout().lock());
     for blocks in pages {
-        let events = blocks.iter().flat_map(iter_events);
+        let events = blocks.iter().flat_map(|block| {
+            let (position, timestamp) = block.get_position();
+            block.iter_contents(member).zip(0..).map(move |(content, event_index)| {
+                let cursor = Cursor { block: position, event_index: Some(event_index) };
+                Event { cursor, height: position.height, block_time: DateTime(timestamp), content }
+            })
+        });
         for event in events.filter(|event| event.cursor.get_sort_key() > start.get_sort_key()) {
             serde_json::to_writer(&mut stdout, &event)?;
             writeln!(stdout)?;

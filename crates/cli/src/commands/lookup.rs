@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use hinterland_client::{AccountList, TradeLookup, Verified};
 use hinterland_reports::LocalDay;
-use hinterland_types::{Account, Directory, Height, Name, Receipt, TradeId, TradeIdentity};
+use hinterland_types::{
+    Account, Cancellation, Directory, Height, Name, Receipt, TradeId, TradeIdentity,
+};
 use serde_json::{Value, json};
 
 use super::UsageError;
@@ -145,14 +147,20 @@ pub fn print_trade(args: TradeArgs) -> Result<()> {
         }
     };
     if let Some(path) = &args.receipt {
-        ReceiptVerifier::new(session.chain)?.save_receipt(path, &receipt)?;
+        ReceiptVerifier::new(session.chain.clone())?.save_receipt(path, &receipt)?;
     }
-    print_json(&json!({
+    let cancellation = session.runtime.block_on(session.reader.find_cancellation(&receipt))?;
+    let mut status = json!({
         "status": receipt.result,
         "height": receipt.height,
         "submitter": receipt.submitter,
         "trade": receipt.trade,
-    }))
+    });
+    if let Some(Cancellation { height, block_time, .. }) = cancellation {
+        status["status"] = json!("cancelled");
+        status["cancellation"] = json!({"height": height, "block_time": block_time});
+    }
+    print_json(&status)
 }
 
 /// Prints the proven absence, and fails, unless the trade has settled for delivery on `day`.

@@ -5,6 +5,8 @@ pub mod audit;
 pub mod bench;
 pub mod bench_merge;
 pub mod books;
+pub mod cash_statement;
+pub mod close_out;
 pub mod cycle;
 pub mod demo;
 pub mod deploy;

@@ -17,7 +17,7 @@ use crate::terminal::open_standard_output;
 /// a temporary file.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 
-/// Writes a member's settled trades, net positions and cash for one delivery day.
+/// Writes a member's settled trades, cancellations, net positions and cash for one delivery day.
 ///
 /// It writes nothing until it has proven that no trade is false or missing.
 #[derive(clap::Args)]
@@ -72,7 +72,7 @@ pub fn run(args: Args) -> Result<()> {
             eprintln!("warning: {node}: {reason}");
         }
     };
-    let request = session.reader.read_settled_trades(&query, storage, print_warning);
+    let request = session.reader.read_trade_events(&query, storage, print_warning);
     let trades = session.runtime.block_on(request).map_err(|error| {
         let context = match error {
             SettlementError::Storage(_) => {
@@ -87,8 +87,7 @@ pub fn run(args: Args) -> Result<()> {
     let write_statement = |output: &mut dyn Write| {
         let mut writer = StatementWriter::new(&session.chain, scope, args.format, output)?;
         for item in trades {
-            let (height, trade) = item?;
-            writer.add_trade(height, trade.to_ref())?;
+            writer.add_event(item?)?;
         }
         Ok(writer.finish()?)
     };

@@ -82,7 +82,7 @@ impl ChainReader {
         self.read_json(&path, verify).await
     }
 
-    fn verify_book(
+    pub(super) fn verify_book(
         &self,
         response: &BookResponse,
         participant: Name,

@@ -89,18 +89,31 @@ impl ChainReader {
         let lag = min_height.0.saturating_sub(cursor.height.0);
         let read = async { convert_answer(&path, self.query_block_sources(lag, query).await) };
         let blocks = self.read_unless_restored(cursor, read).await?;
-        match blocks.first() {
-            Some(first) => cursor.check_block(first.parent_id)?,
+        let is_current = blocks.last().is_some_and(|last| last.height >= min_height);
+        self.check_page_start(cursor, blocks.first().map(|first| first.parent_id), is_current)
+            .await?;
+        Ok(blocks)
+    }
+
+    /// Checks that a page continues `cursor`. `parent_id` is that of its first block, if it has one.
+    pub(super) async fn check_page_start(
+        &self,
+        cursor: FeedCursor,
+        parent_id: Option<BlockId>,
+        is_current: bool,
+    ) -> Result<(), FeedError> {
+        match parent_id {
+            Some(parent_id) => cursor.check_block(parent_id)?,
             None if cursor.block_id.is_some() && cursor.height > self.get_verified_height() => {
                 self.verify_cursor(cursor).await?;
             }
             None => {}
         }
         // A node that stayed preferred could limit the rate with short pages.
-        if blocks.last().is_none_or(|last| last.height < min_height) {
+        if !is_current {
             self.0.preferred_index.store(rand::random::<u16>().into(), Ordering::Relaxed);
         }
-        Ok(blocks)
+        Ok(())
     }
 
     /// Waits until the validator that the next read asks has `height`, for at most two block intervals.
@@ -117,7 +130,7 @@ impl ChainReader {
         }
     }
 
-    async fn read_unless_restored<T>(
+    pub(super) async fn read_unless_restored<T>(
         &self,
         cursor: FeedCursor,
         read: impl Future<Output = Result<T, ReadError>>,

@@ -37,7 +37,7 @@ pub struct SettlementQuery {
 }
 
 impl SettlementQuery {
-    fn selects_trade(&self, trade: &Trade) -> bool {
+    pub(super) fn selects_trade(&self, trade: &Trade) -> bool {
         self.deliveries.contains(&trade.delivery_start)
             && trade.has_party(self.participant)
             && self.identity.as_ref().is_none_or(|identity| trade.to_identity() == *identity)
@@ -52,8 +52,8 @@ impl SettlementQuery {
 }
 
 impl ChainReader {
-    /// Returns exactly the trades that `query` selects, in order of settlement, whatever any node
-    /// claims. They wait in `storage` until all are verified: pass a `Cursor<Vec<u8>>`, or a file for
+    /// Returns exactly the trades that `query` selects, in order of settlement and with the cancelled ones,
+    /// whatever any node claims. They wait in `storage` until all are verified: pass a `Cursor<Vec<u8>>`, or a file for
     /// millions of trades. `report_failure` gets the cause whenever a node is skipped for the next.
     pub async fn read_settled_trades<S: Read + Write + Seek>(
         &self,
@@ -152,7 +152,7 @@ impl ChainReader {
             let blocks = self.read_feed_page(query.participant, cursor).await?;
             for block in blocks.iter().filter(|block| block.height < end) {
                 for result in block.results.iter().filter(|r| r.outcome == Outcome::Settled) {
-                    buffer.add_trade(block.height, &result.trade)?;
+                    buffer.add_trade(block.height, block.timestamp, &result.trade)?;
                 }
                 cursor = block.cursor();
             }
@@ -161,7 +161,7 @@ impl ChainReader {
     }
 
     /// Returns the first of `heights` whose block is not before `time`, or else their end.
-    async fn find_height(
+    pub async fn find_height(
         &self,
         heights: Range<Height>,
         time: Timestamp,

@@ -61,7 +61,7 @@ pub async fn get_statement(
     let query = SettlementQuery { participant, deliveries, height, identity: None };
     let create_storage = || SpooledTempFile::new_in(MAX_BUFFERED_BYTES, &state.temporary_directory);
     let log_failure = |error: &ReadError| tracing::warn!("a statement skips a node: {error}");
-    let trades = state.reader.read_settled_trades(&query, create_storage(), log_failure).await?;
+    let trades = state.reader.read_trade_events(&query, create_storage(), log_failure).await?;
 
     let scope = StatementScope { participant, day, header: trades.header().clone() };
     let mut output = create_storage();
@@ -69,8 +69,7 @@ pub async fn get_statement(
         let buffered = BufWriter::new(&mut output);
         let mut writer = StatementWriter::new(&state.reader.chain(), scope, format, buffered)?;
         for item in trades {
-            let (height, trade) = item?;
-            writer.add_trade(height, trade.to_ref())?;
+            writer.add_event(item?)?;
         }
         writer.finish()?;
         let byte_count = output.stream_position()?;

@@ -63,7 +63,9 @@ pub async fn get_trade(
         TradeLookup::Unknown => ("unknown".into(), None, None),
         TradeLookup::Pending => ("pending".into(), None, None),
         TradeLookup::Final(found) => {
-            (found.result.to_string(), Some(found.height), Some(found.trade))
+            let cancellation = state.reader.find_cancellation(&found).await?;
+            let status = cancellation.map_or(found.result.to_string(), |_| "cancelled".into());
+            (status, Some(found.height), Some(found.trade))
         }
     };
     let submissions = match &state.outbox {

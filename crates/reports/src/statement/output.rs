@@ -43,9 +43,10 @@ impl<W: Write> Output<W> {
         let TradeRow { side, counterparty, zone, delivery_start, .. } = row;
         let TradeRow { duration_min, quantity_mwh, price_per_mwh, cash, height, .. } = row;
         let trade_id = escape_formula(row.trade_id).replace('"', "\"\"");
-        write!(writer, r#""{trade_id}","trade","{side}","{counterparty}","{zone}","#)?;
+        let record = if row.is_cancellation { "cancellation" } else { "trade" };
+        write!(writer, r#""{trade_id}","{record}","{side}","{counterparty}","{zone}","#)?;
         write!(writer, r#""{delivery_start}",{duration_min},{quantity_mwh},{price_per_mwh},"#)?;
-        writeln!(writer, ",{cash},{height},,,,")
+        writeln!(writer, r#",{cash},{height},,,,"{}""#, row.block_time)
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
@@ -69,7 +70,7 @@ impl<W: Write> Output<W> {
         let StatementSummary { block_id, block_time, .. } = summary;
         for PositionRow { zone, delivery_start, net_quantity_mwh } in positions {
             write!(writer, r#","position",,,"{zone}","{delivery_start}",15,"#)?;
-            writeln!(writer, ",,{net_quantity_mwh},,{height},,,,")?;
+            writeln!(writer, r#",,{net_quantity_mwh},,{height},,,,"{block_time}""#)?;
         }
         let duration_min = 15 * summary.quarter_hour_count;
         write!(writer, r#","summary",,,,"{day_start}",{duration_min},,,,{net_cash},{height},"#)?;

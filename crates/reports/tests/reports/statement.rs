@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::audit::build_records;
 
+const BLOCK_TIME: &str = "2030-01-01T00:00:00Z";
 /// The clocks go back on this day in Berlin.
 const LONG_DAY: &str = "2030-10-27";
 
@@ -29,10 +30,9 @@ fn create_writer<'a>(
     };
     let mut writer = StatementWriter::new(&fixture.chain, scope, format, output).unwrap();
     for trade in trades {
-        for outcome in [Outcome::Settled, Outcome::CreditRejected] {
-            let result = ResultRef { submitter: trade.buyer, outcome, trade: trade.to_ref() };
-            writer.add_result(Height(1), result).unwrap();
-        }
+        let (block_time, trade) = (BLOCK_TIME.parse().unwrap(), trade.clone());
+        let event = TradeEvent { height: Height(1), block_time, trade, is_cancellation: false };
+        writer.add_event(event).unwrap();
     }
     writer
 }
@@ -116,21 +116,23 @@ fn csv_has_exact_split_quantities_and_unquoted_empty_cells() {
     rows.iter_mut().for_each(|row| row.retain(|_, cell| !cell.is_empty()));
     let start = "2030-10-27T00:00:00+02:00";
     let header = build_records(&Fixture::default(), 1)[0].block.header().clone();
+    let block_time = DateTime(Fixture::default().chain.get_slot_start(header.slot));
     let expected = json!([
         {
             "trade_id": "007", "record": "trade", "side": "buy", "counterparty": "utility-001",
             "zone": "zone-0", "delivery_start": start, "duration_min": "45",
             "quantity_mwh": "0.00075", "price_per_mwh": "50.00", "cash": "0.00000", "height": "1",
+            "block_time": BLOCK_TIME,
         },
         {
             "record": "position", "zone": "zone-0", "delivery_start": start, "duration_min": "15",
-            "net_quantity_mwh": "0.00025", "height": "1",
+            "net_quantity_mwh": "0.00025", "height": "1", "block_time": block_time,
         },
         {
             "record": "summary", "delivery_start": start, "duration_min": "1500",
             "cash": "0.00000", "height": "1", "participant": "utility-000",
             "time_zone": "Europe/Berlin", "block_id": header.compute_id(),
-            "block_time": DateTime(Fixture::default().chain.get_slot_start(header.slot)),
+            "block_time": block_time,
         },
     ]);
     assert_eq!(json!([rows[0], rows[1], rows[101]]), expected);

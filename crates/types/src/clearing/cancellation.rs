@@ -34,7 +34,27 @@ impl CancellationDetails {
     }
 }
 
+/// The settlement or the cancellation of a trade, with its block.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TradeEvent {
+    pub height: Height,
+    pub block_time: DateTime,
+    pub trade: Trade,
+    pub is_cancellation: bool,
+}
+
 impl Cancellation {
+    /// Returns `None` without `details`.
+    pub fn to_event(&self) -> Option<TradeEvent> {
+        let trade = self.details.as_ref()?.trade.clone();
+        Some(TradeEvent {
+            height: self.height,
+            block_time: self.block_time,
+            trade,
+            is_cancellation: true,
+        })
+    }
+
     /// Returns the `cancellations_head` that follows `previous_head`.
     pub fn extend_head(&self, previous_head: Hash) -> Hash {
         let &Self { location, height, block_time, details_digest, .. } = self;

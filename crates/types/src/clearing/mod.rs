@@ -4,6 +4,7 @@
 mod actions;
 mod book;
 mod cancellation;
+mod cash_movement;
 mod cycle;
 mod entry;
 mod obligation;
@@ -13,6 +14,7 @@ mod terms;
 pub use self::actions::*;
 pub use self::book::*;
 pub use self::cancellation::*;
+pub use self::cash_movement::*;
 pub use self::cycle::*;
 pub use self::entry::*;
 pub use self::obligation::*;

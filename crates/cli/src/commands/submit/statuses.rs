@@ -5,7 +5,7 @@ use std::io::Write;
 
 use anyhow::{Result, ensure};
 use hinterland_trade_import::TradeList;
-use hinterland_types::{Height, Outcome};
+use hinterland_types::{Height, Outcome, ResultLocation};
 
 use super::receipts::ReceiptOutput;
 use crate::terminal::open_standard_output;
@@ -18,6 +18,9 @@ pub struct TradeStatus {
     /// Whether the ledger has executed it, even if it waits for quota.
     pub has_answer: bool,
     pub is_superseded: bool,
+    /// The leaf of a `settled` result.
+    pub location: Option<ResultLocation>,
+    pub is_cancelled: bool,
 }
 
 pub fn report_statuses(
@@ -27,9 +30,9 @@ pub fn report_statuses(
     is_replacement: bool,
 ) -> Result<()> {
     // Most trades have the result of their predecessor.
-    let mut results: BTreeMap<String, (usize, Option<Outcome>)> = BTreeMap::new();
+    let mut results: BTreeMap<String, (usize, TradeStatus)> = BTreeMap::new();
     for group in statuses.chunk_by(|a, b| get_result_key(a) == get_result_key(b)) {
-        results.entry(format_result(&group[0])).or_insert((0, group[0].outcome)).0 += group.len();
+        results.entry(format_result(&group[0])).or_insert((0, group[0])).0 += group.len();
     }
     let mut stdout = open_standard_output();
     for index in trades.iter_row_indexes() {
@@ -43,21 +46,26 @@ pub fn report_statuses(
     }
     stdout.flush()?;
     let mut failed_count = 0;
-    for (result, (count, outcome)) in results {
-        eprintln!("{count} {result}{}", explain_outcome(outcome, is_replacement));
-        failed_count += if outcome == Some(Outcome::Settled) { 0 } else { count };
+    for (result, (count, TradeStatus { outcome, is_cancelled, .. })) in results {
+        let explanation = match is_cancelled {
+            true => ": the trade settled, and the operators have reversed it",
+            false => explain_outcome(outcome, is_replacement),
+        };
+        eprintln!("{count} {result}{explanation}");
+        failed_count += if outcome == Some(Outcome::Settled) && !is_cancelled { 0 } else { count };
     }
     ensure!(failed_count == 0, "{failed_count} of {} trades did not settle", statuses.len());
     Ok(())
 }
 
-fn get_result_key(status: &TradeStatus) -> (Option<Outcome>, bool) {
-    (status.outcome, status.is_superseded)
+fn get_result_key(status: &TradeStatus) -> (Option<Outcome>, bool, bool) {
+    (status.outcome, status.is_superseded, status.is_cancelled)
 }
 
 fn format_result(status: &TradeStatus) -> String {
     match status.outcome {
         _ if status.is_superseded => "superseded".into(),
+        _ if status.is_cancelled => "cancelled".into(),
         outcome => outcome.map_or("unknown".into(), |outcome| outcome.to_string()),
     }
 }
@@ -68,7 +76,7 @@ fn explain_outcome(outcome: Option<Outcome>, is_replacement: bool) -> &'static s
         Some(Outcome::Pending) => {
             ": the other party has not confirmed; submit again for the result"
         }
-        Some(Outcome::CreditRejected) => ": the payer would exceed its credit limit",
+        Some(Outcome::CreditRejected) => ": a party would exceed its credit limit and collateral",
         Some(Outcome::Expired) => ": the gate closed before the other party confirmed",
         // The ledger now refuses these terms with every intent.
         Some(Outcome::Conflict) if is_replacement => {

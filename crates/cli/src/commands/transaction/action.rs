@@ -1,11 +1,12 @@
 //! The command-line form of each action.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use hinterland_provisioning::key_files::read_member_public_key;
 use hinterland_types::{
-    AdminAction, Amount, BlockId, DateTime, Epoch, GateExtension, Height, LostBlocks, Name,
+    AdminAction, Amount, BlockId, Chain, DateTime, Epoch, GateExtension, Height, LostBlocks, Name,
     PaymentDirection, PaymentReference, PaymentRow, Price, Quantity, QuarterHour,
     check_payment_reference,
 };
@@ -135,7 +136,7 @@ impl PaymentArgs {
 }
 
 impl ActionArgs {
-    pub fn into_action(self) -> Result<AdminAction> {
+    pub fn into_action(self, chain: &Arc<Chain>) -> Result<AdminAction> {
         let action = match self {
             Self::Admit { participant, public_key, credit_limit } => {
                 let public_key = read_member_public_key(&public_key)?;
@@ -189,7 +190,7 @@ impl ActionArgs {
                     previous_block_id,
                 })
             }
-            Self::Clearing(args) => args.into_action()?,
+            Self::Clearing(args) => args.into_action(chain)?,
             Self::PaymentFrom(payment) => payment.into_action(PaymentDirection::FromParticipant),
             Self::PaymentTo(payment) => payment.into_action(PaymentDirection::ToParticipant),
             Self::AuthoriseAgent { participant, agent } => {

@@ -1,16 +1,19 @@
 //! The command-line form of the clearing actions, and what their signers see.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use hinterland_bank::{PaymentFileOptions, format_amount, parse_payments};
+use hinterland_bank::{PaymentFileOptions, format_amount, parse_payments, parse_transfers};
+use hinterland_provisioning::key_files::read_member_public_key;
 use hinterland_trade_import::read_trade_bytes;
 use hinterland_types::PaymentDirection::{FromParticipant, ToParticipant};
 use hinterland_types::{
-    AdminAction, Amount, Currency, DeliveryDay, Name, PaymentDirection, PaymentReference,
-    PaymentRow, Price, RiskPrice, TransactionOutcome, TransactionReceipt,
+    AdminAction, Amount, Chain, Currency, DeliveryDay, Name, PaymentDirection, PaymentReference,
+    PaymentRow, Price, RiskPrice, TransactionOutcome, TransactionReceipt, TransferRow,
 };
 
+use super::cancellation::CancellationArgs;
 use crate::terminal::print_line;
 
 #[derive(clap::Subcommand)]
@@ -40,6 +43,43 @@ pub enum ClearingArgs {
     ReversePaymentFrom(ReversalArgs),
     /// Undoes a recorded payment to a participant, as after its return by the bank
     ReversePaymentTo(ReversalArgs),
+    /// Reverses a settled trade, and optionally books a replacement
+    CancelTrade(Box<CancellationArgs>),
+    /// Opens an account of the clearing house, such as its fees or its default fund
+    OpenHouseAccount {
+        #[arg(value_name = "NAME")]
+        participant: Name,
+        /// The public key file with which the house trades on it, from `hinterland keygen`
+        #[arg(long, value_name = "FILE")]
+        public_key: PathBuf,
+        #[arg(long, value_name = "AMOUNT", default_value = "0")]
+        credit_limit: Amount,
+    },
+    /// Moves cash from one account to another, at least one of which is a house account
+    Transfer {
+        from: Name,
+        to: Name,
+        amount: Amount,
+        /// The ledger records each reference once
+        #[arg(long, value_name = "TEXT")]
+        reference: PaymentReference,
+        /// Takes the amount from the payout that FROM has in this cycle, instead of from its balance
+        #[arg(long, value_name = "ID")]
+        from_cycle: Option<Name>,
+        /// Pays the debt that TO has in this cycle, instead of raising its balance
+        #[arg(long, value_name = "ID")]
+        to_cycle: Option<Name>,
+    },
+    /// Posts up to 1,000 entries that sum to zero, such as the fees of all members
+    PostEntries {
+        /// A CSV file with the columns participant, amount and optionally cycle. A debit is negative
+        file: PathBuf,
+        /// The ledger records each reference once
+        #[arg(long, value_name = "TEXT")]
+        reference: PaymentReference,
+        #[command(flatten)]
+        options: PaymentFileOptions,
+    },
 }
 
 #[derive(clap::Args)]
@@ -59,7 +99,7 @@ impl ReversalArgs {
 }
 
 impl ClearingArgs {
-    pub fn into_action(self) -> Result<AdminAction> {
+    pub fn into_action(self, chain: &Arc<Chain>) -> Result<AdminAction> {
         Ok(match self {
             Self::SetCollateral { participant, collateral } => {
                 AdminAction::SetCollateral { participant, collateral }
@@ -75,6 +115,23 @@ impl ClearingArgs {
                 let payments =
                     payments.with_context(|| format!("cannot use {}", file.display()))?;
                 AdminAction::RecordPayments { payments }
+            }
+            Self::CancelTrade(args) => args.into_action(chain)?,
+            Self::OpenHouseAccount { participant, public_key, credit_limit } => {
+                let public_key = read_member_public_key(&public_key)?;
+                AdminAction::OpenHouseAccount { participant, public_key, credit_limit }
+            }
+            Self::Transfer { from, to, amount, reference, from_cycle, to_cycle } => {
+                let debit =
+                    TransferRow { participant: from, amount: Amount(-amount.0), cycle: from_cycle };
+                let credit = TransferRow { participant: to, amount, cycle: to_cycle };
+                AdminAction::PostEntries { reference, entries: vec![debit, credit] }
+            }
+            Self::PostEntries { file, reference, options } => {
+                let entries =
+                    read_trade_bytes(&file).and_then(|bytes| parse_transfers(&bytes, &options));
+                let entries = entries.with_context(|| format!("cannot use {}", file.display()))?;
+                AdminAction::PostEntries { reference, entries }
             }
             Self::ReversePaymentFrom(args) => args.into_action(FromParticipant),
             Self::ReversePaymentTo(args) => args.into_action(ToParticipant),
@@ -94,42 +151,72 @@ pub fn describe_payments(rows: &[PaymentRow]) -> String {
     format!("{} payments: {from_text}, and {to_text}", rows.len())
 }
 
-/// Prints `action` for its signers. `action` has passed `check_values`, which bounds its totals.
+/// Returns the count and the totals of an action with rows, and each row as JSON.
+fn describe_rows(action: &AdminAction) -> Option<(String, Vec<String>)> {
+    fn encode_rows(rows: &[impl serde::Serialize]) -> Vec<String> {
+        rows.iter().map(|row| serde_json::to_string(row).expect("a row is JSON")).collect()
+    }
+    Some(match action {
+        AdminAction::RecordPayments { payments } => {
+            (describe_payments(payments), encode_rows(payments))
+        }
+        AdminAction::PostEntries { reference, entries } => {
+            let total = format_amount(Amount(entries.iter().map(|row| row.amount.0.max(0)).sum()));
+            let text = format!(
+                "{} entries that move {total} under the reference {:?}",
+                entries.len(),
+                reference.as_str()
+            );
+            (text, encode_rows(entries))
+        }
+        AdminAction::CloseOut { participant, trades, .. } => {
+            let receipts = trades.iter().map(|t| {
+                t.compute_amount().0.saturating_mul(if t.seller == *participant { 1 } else { -1 })
+            });
+            let total = format_amount(Amount(receipts.fold(0, i128::saturating_add)));
+            let text = format!(
+                "{} close-out trades that change the balance of {participant} by {total}",
+                trades.len()
+            );
+            (text, encode_rows(trades))
+        }
+        _ => return None,
+    })
+}
+
+/// Prints `action` for its signers. It has passed `check_values`, which bounds its totals.
 pub fn print_action(action: &AdminAction) -> Result<()> {
-    let AdminAction::RecordPayments { payments } = action else {
+    let Some((totals, rows)) = describe_rows(action) else {
         return print_line(serde_json::to_string_pretty(action)?);
     };
-    payments.iter().try_for_each(|row| print_line(serde_json::to_string(row)?))?;
-    print_line(format_args!("It records {}.", describe_payments(payments)))
+    rows.iter().try_for_each(print_line)?;
+    print_line(format_args!("It records {totals}."))
 }
 
 /// Prints each row that the ledger did not apply, and returns the number of those that are no repetition.
 pub fn print_row_outcomes(receipt: &TransactionReceipt) -> Result<usize> {
     let outcomes = receipt.result.details.iter().flat_map(|details| &details.row_outcomes);
+    let (_, rows) = describe_rows(&receipt.transaction.action).unwrap_or_default();
     let mut refusal_count = 0;
-    for ((row, &outcome), number) in
-        receipt.transaction.action.get_payment_rows().iter().zip(outcomes).zip(1..)
-    {
+    for ((row, &outcome), number) in rows.iter().zip(outcomes).zip(1..) {
         if outcome != TransactionOutcome::Applied {
-            print_line(format_args!("row {number}\t{outcome}\t{}", serde_json::to_string(row)?))?;
+            print_line(format_args!("row {number}\t{outcome}\t{row}"))?;
             refusal_count += usize::from(outcome != TransactionOutcome::AlreadyRecorded);
         }
     }
     Ok(refusal_count)
 }
 
-/// Describes an action on one line. That of many payments names the number of each outcome.
+/// Describes an action on one line. That of an action with rows names the number of each outcome.
 pub fn describe_action(
     TransactionReceipt { transaction, result, .. }: &TransactionReceipt,
 ) -> String {
-    let (AdminAction::RecordPayments { payments }, Some(details)) =
-        (&transaction.action, &result.details)
-    else {
+    let Some((totals, _)) = describe_rows(&transaction.action) else {
         return serde_json::to_string(&transaction.action).expect("an action is JSON");
     };
-    let mut outcomes = Vec::from_iter(details.row_outcomes.iter().map(ToString::to_string));
+    let outcomes = result.details.iter().flat_map(|details| &details.row_outcomes);
+    let mut outcomes = Vec::from_iter(outcomes.map(ToString::to_string));
     outcomes.sort_unstable();
-    let counts =
-        outcomes.chunk_by(PartialEq::eq).map(|group| format!("{} {}", group.len(), group[0]));
-    format!("{}; {}", describe_payments(payments), Vec::from_iter(counts).join(", "))
+    let groups = outcomes.chunk_by(PartialEq::eq);
+    groups.fold(totals, |text, group| format!("{text}; {} {}", group.len(), group[0]))
 }

@@ -1,4 +1,5 @@
 mod action;
+mod cancellation;
 mod clearing;
 mod node_change;
 
@@ -57,6 +58,9 @@ enum Command {
     Sign {
         #[command(flatten)]
         identity: IdentityArgs,
+        /// The receipt of a trade that one of the transactions cancels
+        #[arg(long = "receipt", value_name = "FILE")]
+        receipts: Vec<PathBuf>,
         #[arg(value_name = "FILE", required = true)]
         files: Vec<PathBuf>,
     },
@@ -109,11 +113,12 @@ impl PaymentOptions {
 pub fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Propose { chain, output, expires_at, action } => {
-            write_proposal(&*chain.load()?, action.into_action()?, expires_at, &output)
+            let chain = chain.load()?;
+            write_proposal(&chain, action.into_action(&chain)?, expires_at, &output)
         }
-        Command::Sign { identity, files } => {
+        Command::Sign { identity, receipts, files } => {
             let identity = identity.load()?;
-            let sign = |path| sign_file(&identity, path);
+            let sign = |path| sign_file(&identity, path, &receipts);
             files.iter().try_for_each(|path| {
                 sign(path).with_context(|| format!("cannot sign {}", path.display()))
             })
@@ -126,7 +131,8 @@ pub fn run(args: Args) -> Result<()> {
             submit_transactions(chain, &options, &transactions, payments, Some(&receipts))
         }
         Command::Apply { dir, payments, action } => {
-            apply_on_devnet(&Devnet::open(&dir)?, action.into_action()?, payments)
+            let devnet = Devnet::open(&dir)?;
+            apply_on_devnet(&devnet, action.into_action(devnet.chain())?, payments)
         }
     }
 }
@@ -161,13 +167,18 @@ pub fn create_transaction(
     Ok(SignedTransaction::new(transaction))
 }
 
-fn sign_file(Identity { chain, name, key }: &Identity, path: &Path) -> Result<()> {
+fn sign_file(
+    Identity { chain, name, key }: &Identity,
+    path: &Path,
+    receipts: &[PathBuf],
+) -> Result<()> {
     let lock = lock_parent(path)?;
     let mut signed: SignedTransaction = read_json(path)?;
     let actual = signed.transaction.chain_id;
     let expected = chain.id();
     ensure!(actual == expected, TransactionError::WrongChain { actual, expected });
     signed.transaction.action.check_values()?;
+    cancellation::check_receipts(chain, &signed.transaction.action, receipts)?;
     let signer = *name;
     let authority = signed.transaction.action.get_authority();
     // The current members are not known offline, but a name of the genesis file keeps its role.
@@ -179,6 +190,7 @@ fn sign_file(Identity { chain, name, key }: &Identity, path: &Path) -> Result<()
                 || directory.find_member_key(signer).is_none()
         }
     };
+    let may_sign = may_sign || signed.transaction.action.get_cosigner() == Some(signer);
     ensure!(may_sign, TransactionError::ForeignSigner { signer, authority });
     signed.add_signature(chain, signer, key);
     replace_json(path, &signed)?;
@@ -188,7 +200,8 @@ fn sign_file(Identity { chain, name, key }: &Identity, path: &Path) -> Result<()
 
 fn print_progress(chain: &Chain, path: &Path, signed: &SignedTransaction) -> Result<()> {
     let transaction = &signed.transaction;
-    let count = signed.signatures.len();
+    let cosigner = transaction.action.get_cosigner();
+    let count = signed.signatures.iter().filter(|entry| Some(entry.signer) != cosigner).count();
     if let AdminAction::ChangeNodes(change) = &transaction.action {
         node_change::warn_about_archives(chain, change);
     }
@@ -208,6 +221,9 @@ fn print_progress(chain: &Chain, path: &Path, signed: &SignedTransaction) -> Res
         "{} has {count} of {threshold} required signatures of {authority}{condition}.",
         path.display()
     ))?;
+    if let Some(cosigner) = cosigner.filter(|_| count == signed.signatures.len()) {
+        print_line(format_args!("It also needs the signature of {cosigner}."))?;
+    }
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 
 use borsh::BorshDeserialize;
-use hinterland_types::{BlockHeader, Height, Trade};
+use hinterland_types::{BlockHeader, DateTime, Height, Timestamp, Trade, TradeEvent};
 
 use super::SettlementQuery;
 
@@ -36,12 +36,17 @@ impl<'a, S: Read + Write + Seek> TradeBuffer<'a, S> {
     }
 
     /// Keeps `trade`, which settled at `height`, if the query selects it.
-    pub fn add_trade(&mut self, height: Height, trade: &Trade) -> io::Result<()> {
+    pub fn add_trade(
+        &mut self,
+        height: Height,
+        timestamp: Timestamp,
+        trade: &Trade,
+    ) -> io::Result<()> {
         if height > self.header.height || !self.query.selects_trade(trade) {
             return Ok(());
         }
         self.trade_count += 1;
-        borsh::to_writer(&mut self.writer, &(height, trade))
+        borsh::to_writer(&mut self.writer, &(height, DateTime(timestamp), trade))
     }
 
     pub fn get_position(&mut self) -> io::Result<BufferPosition> {
@@ -75,11 +80,23 @@ impl<S> SettledTrades<S> {
     }
 }
 
+impl<S: Read> SettledTrades<S> {
+    pub(crate) fn read_event(&mut self) -> Option<io::Result<TradeEvent>> {
+        self.remaining_count = self.remaining_count.checked_sub(1)?;
+        let fields = BorshDeserialize::deserialize_reader(&mut self.reader);
+        Some(fields.map(|(height, block_time, trade)| TradeEvent {
+            height,
+            block_time,
+            trade,
+            is_cancellation: false,
+        }))
+    }
+}
+
 impl<S: Read> Iterator for SettledTrades<S> {
     type Item = io::Result<(Height, Trade)>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.remaining_count = self.remaining_count.checked_sub(1)?;
-        Some(BorshDeserialize::deserialize_reader(&mut self.reader))
+        Some(self.read_event()?.map(|event| (event.height, event.trade)))
     }
 }

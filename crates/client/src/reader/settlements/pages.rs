@@ -74,7 +74,7 @@ impl PageDownload<'_> {
                 remaining_count -= trades.len() as u64;
                 for trade in &trades {
                     builder.add_settlement(height, timestamp_ms, trade);
-                    buffer.add_trade(height, trade)?;
+                    buffer.add_trade(height, timestamp_ms, trade)?;
                 }
             }
             let block_count = next_height.min(to_height.next()).0 - cursor.0.0;

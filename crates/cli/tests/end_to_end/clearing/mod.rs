@@ -1,5 +1,8 @@
 //! The clearing house's commands.
 
+mod bank;
+mod three_days;
+
 use std::path::Path;
 use std::process::Command;
 
@@ -13,7 +16,7 @@ fn list_code_blocks(document: &str) -> Vec<(&str, &str)> {
 #[test]
 fn commands_of_the_guide_print_what_it_shows() {
     const SEPARATOR: &str = "--- end of block ---";
-    let blocks = list_code_blocks(include_str!("../../../../docs/guides/close-the-day.md"));
+    let blocks = list_code_blocks(include_str!("../../../../../docs/guides/close-the-day.md"));
     let commands = blocks.iter().map(|&(language, text)| if language == "sh" { text } else { "" });
     let script = Vec::from_iter(commands).join(&format!("echo '{SEPARATOR}'\n"));
     let workspace = Workspace::new();
@@ -42,7 +45,7 @@ fn refused_row_fails_the_command_and_a_bad_statement_writes_nothing() {
     workspace.write_file("payments.csv", rows);
     let output =
         workspace.run_command("transaction apply --dir net record-payments payments.csv", 1);
-    assert!(output.stdout.contains("1 applied, 1 unknown_participant"), "{output:?}");
+    assert!(output.stdout.contains("1 applied; 1 unknown_participant"), "{output:?}");
     assert!(output.stdout.contains("row 2\tunknown_participant"), "{output:?}");
     let output =
         workspace.run_command("headroom --dir net --as exchange --participant utility-000", 0);
