@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng};
 use self::resends::INITIAL_RESEND_DELAY;
 use crate::clock::Now;
 use crate::resolution::BatchTiming;
-use crate::router::{OpenRequest, Reply, Router, Target};
+use crate::router::{OpenRequest, Reply, Router, SMALL_BATCH_CONFIRMATIONS, Target};
 use crate::schedule::Schedule;
 use crate::session::Session;
 use crate::submission::{EntryKey, QueuedTrade, UpdateSink};
@@ -67,6 +67,11 @@ struct SignedBatch {
     /// The chain time of the first acknowledgement since the batch was last queued.
     acknowledged_at: Option<Duration>,
     resend_delay: Duration,
+    /// The slot that its first request should reach.
+    target_slot: Slot,
+    request_count: u32,
+    /// The earliest time of its next request.
+    sendable_at: Instant,
 }
 
 pub struct Dispatcher<R> {
@@ -157,6 +162,7 @@ impl<R> Dispatcher<R> {
         let others = [
             flush_delay.map(|delay| now.instant + delay),
             self.router.get_next_retry(now.instant),
+            self.find_next_resend(now.instant),
             self.get_overdue_delay(now).map(|delay| now.instant + delay),
         ];
         timeouts.chain(others).flatten().min()
@@ -169,6 +175,8 @@ impl<R> Dispatcher<R> {
             return;
         }
         self.apply_timeouts(now.instant);
+        let oldest = self.batches.first_key_value().map(|(_, batch)| batch.target_slot);
+        self.schedule.set_awaited_slot(now, oldest);
         self.queue_overdue_batches(now);
         let queued_count = self.tracker.count_unsigned();
         if queued_count > 0 && !self.is_flushing {
@@ -224,8 +232,7 @@ impl<R> Dispatcher<R> {
         let header = block.header();
         self.awaited_slot = Some(header.slot.next());
         self.schedule.record_block_size(header.confirmation_count);
-        // A block has one leaf per member, and one per trade with a final result.
-        self.schedule.record_member_count(header.leaf_count.saturating_sub(header.trade_count));
+        self.schedule.crowd.record_members(header);
         self.router.record_block();
         let primary = self.router.get_primary(header.slot);
         let summary = block.summary().expect("the feed checks the summary");
@@ -288,12 +295,12 @@ impl<R> Dispatcher<R> {
             let Some(producer) = self.router.select_producer(candidates, target, size) else {
                 return;
             };
-            let Some(sequence) = self.sign_batch(now) else { return };
+            let Some(sequence) = self.sign_batch(now, target.slot) else { return };
             send(self.open_request(now.instant, target, producer, sequence));
         }
     }
 
-    fn sign_batch(&mut self, now: Now) -> Option<u64> {
+    fn sign_batch(&mut self, now: Now, target_slot: Slot) -> Option<u64> {
         let (keys, trades, intent) = self.tracker.take_unsigned(self.max_batch_size);
         if keys.is_empty() {
             return None;
@@ -314,6 +321,9 @@ impl<R> Dispatcher<R> {
             recipients: Vec::new(),
             acknowledged_at: None,
             resend_delay: INITIAL_RESEND_DELAY,
+            target_slot,
+            request_count: 0,
+            sendable_at: now.instant,
         };
         self.session.insert_batch(batch);
         let sequence = self.allocate_sequence();
@@ -331,6 +341,12 @@ impl<R> Dispatcher<R> {
         let id = self.allocate_sequence();
         let batch = self.batches.get_mut(&batch_sequence).expect("the batch exists");
         batch.recipients.push(producer);
+        batch.request_count += 1;
+        if batch.keys.len() < SMALL_BATCH_CONFIRMATIONS {
+            let pause =
+                self.schedule.crowd.draw_resend_pause(batch.request_count, &mut self.random);
+            batch.sendable_at = now + pause;
+        }
         let request = self.router.open_request(now, producer, batch.keys.len(), target.is_busy);
         let max_duration = request.max_duration;
         self.requests.insert(id, (batch_sequence, request));

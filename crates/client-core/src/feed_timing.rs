@@ -14,11 +14,11 @@ use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
 /// The mean time after the votes at which another node is first asked whether it has the block, and
-/// the mean interval after that check. Each further interval is half as long again.
+/// the mean interval after that check. Each further interval is twice as long.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The budget allows this many checks at once, and regains one per `MAX_CHECK_INTERVAL`.
-const CHECK_BURST_COUNT: u32 = 10;
+const CHECK_BURST_COUNT: u32 = 8;
 const JITTER_FACTORS: Range<f64> = 0.75..1.25;
 /// The usual delay is the median over this many blocks.
 const DELAY_COUNT: usize = 5;
@@ -74,6 +74,11 @@ impl FeedTiming {
         self.tolerance = MAX_TOLERANCE.min(2 * self.tolerance);
     }
 
+    /// Returns false after several recent moves for lateness, which a move by choice would undo.
+    pub fn allows_move(&self) -> bool {
+        self.tolerance <= 2 * MIN_TOLERANCE
+    }
+
     /// Returns how long the feed's node may still take once another node has the block.
     pub fn draw_tolerance(&mut self) -> Duration {
         self.add_jitter(self.tolerance)
@@ -102,7 +107,7 @@ impl FeedTiming {
         let delay = plan.early_delay.take().unwrap_or_else(|| {
             let delay = plan.next_delay.max(age);
             plan.next_delay = delay + self.add_jitter(plan.interval);
-            plan.interval = MAX_CHECK_INTERVAL.min(plan.interval * 3 / 2);
+            plan.interval = MAX_CHECK_INTERVAL.min(2 * plan.interval);
             delay
         });
         let debt = self.refilled_at.map_or(Duration::ZERO, |at| at.saturating_duration_since(now));

@@ -8,6 +8,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods))]
 
 pub mod clock;
+mod crowd;
 pub mod dispatcher;
 pub mod feed_timing;
 pub mod limits;

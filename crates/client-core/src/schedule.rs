@@ -2,8 +2,8 @@
 //!
 //! Every node verifies every batch's signature, so a trade waits for others while it has time to
 //! spare. Flushes become more frequent towards the slot, which limits the cost of one that is late.
-//! In a *crowded* network, signatures are most of the nodes' work. Its members spread their flushes at
-//! random, and flush only once per block if it is also busy.
+//! The members of a [`Crowd`] spread their flushes at random, and flush only once per block if the
+//! network is also busy. While their results are late they skip flushes, so lateness lowers the load.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
 use crate::clock::{Now, get_slot_time};
+use crate::crowd::Crowd;
 use crate::router::{Router, SMALL_BATCH_CONFIRMATIONS, Target};
 
 /// The time that a batch has to reach another producer after a timeout.
@@ -37,15 +38,13 @@ const MIN_VALIDATOR_COUNT: usize = 100;
 /// The least time between flushes of a queue that holds a small batch. Faster traffic makes larger ones.
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 
-/// About the CPU time that a node spends on a small batch and its trades.
-const SPREAD_PER_SIGNER: Duration = Duration::from_micros(50);
-const MIN_CROWDED_SIGNER_COUNT: u32 = 500;
-/// With uneven traffic, a block has at least about this many confirmations per signer.
-const CONFIRMATIONS_PER_SIGNER: u32 = 3;
 /// An early flush delays no trade, so it is spread more widely than an only one.
 const EARLY_SPREAD_FACTOR: u32 = 6;
 /// From this size, a batch's signature costs a node less than its trades.
 const CROWDED_BATCH_CONFIRMATIONS: usize = 48;
+/// The least time between the flushes of a member whose results are late. After 1.5 s, the producers
+/// would stop keeping its counterparties at its pace.
+const LATE_FLUSH_INTERVAL: Duration = Duration::from_millis(1_200);
 
 pub struct Schedule {
     chain: Arc<Chain>,
@@ -55,8 +54,10 @@ pub struct Schedule {
     flushed_at: Option<Instant>,
     /// The confirmations that the next block is expected to hold.
     expected_block_size: u32,
-    member_count: u32,
-    /// The latest slot that has had its only flush.
+    pub crowd: Crowd,
+    /// Whether the network has many members, and a block that this client awaits is late.
+    is_late: bool,
+    /// The latest slot that has had its only flush, or has been skipped.
     closed_slot: Slot,
     random: StdRng,
 }
@@ -69,7 +70,8 @@ impl Schedule {
             slack: None,
             flushed_at: None,
             expected_block_size: 0,
-            member_count: 0,
+            crowd: Crowd::default(),
+            is_late: false,
             closed_slot: Slot(0),
             random: StdRng::from_rng(random),
         }
@@ -78,31 +80,34 @@ impl Schedule {
     /// Lowers the expectation by at most half, because a backlog follows the empty block of a stall.
     pub fn record_block_size(&mut self, confirmation_count: u32) {
         self.expected_block_size = confirmation_count.max(self.expected_block_size / 2);
+        self.crowd.record_block_size(confirmation_count);
     }
 
-    pub fn record_member_count(&mut self, member_count: u32) {
-        self.member_count = member_count;
+    /// `slot` is the one that the oldest unexecuted batch should have reached.
+    pub fn set_awaited_slot(&mut self, now: Now, slot: Option<Slot>) {
+        self.is_late = slot.is_some_and(|slot| self.crowd.is_late(&self.chain, now, slot));
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.is_late
     }
 
     /// Returns the time over which the members spread their flushes, if the network is crowded.
     fn find_spread(&self) -> Option<Duration> {
-        let signer_count =
-            self.member_count.min(self.expected_block_size / CONFIRMATIONS_PER_SIGNER);
         let block_interval = self.chain.parameters().block_interval();
-        (signer_count >= MIN_CROWDED_SIGNER_COUNT && block_interval >= MIN_SPLIT_INTERVAL)
-            .then(|| (SPREAD_PER_SIGNER * signer_count).min(block_interval / 4))
+        let spread = self.crowd.find_spread().filter(|_| block_interval >= MIN_SPLIT_INTERVAL);
+        spread.map(|spread| spread.min(block_interval / 4))
     }
 
     fn flushes_once(&self, router: &Router) -> bool {
-        self.find_spread().is_some() && self.is_busy(router)
+        self.find_spread().is_some() && is_busy_size(self.crowd.get_block_size(), router)
     }
 
     /// Returns the number of queued trades that are flushed ahead of the schedule.
     pub fn get_flush_size(&self, router: &Router) -> usize {
-        if self.flushes_once(router) {
-            CROWDED_BATCH_CONFIRMATIONS
-        } else {
-            SMALL_BATCH_CONFIRMATIONS
+        match self.flushes_once(router) && !self.is_late {
+            true => CROWDED_BATCH_CONFIRMATIONS,
+            false => SMALL_BATCH_CONFIRMATIONS,
         }
     }
 
@@ -115,9 +120,7 @@ impl Schedule {
     }
 
     fn is_busy(&self, router: &Router) -> bool {
-        let validator_count = router.count_validators();
-        self.expected_block_size as usize * validator_count.max(MIN_VALIDATOR_COUNT)
-            > BUSY_COPY_COUNT
+        is_busy_size(self.expected_block_size, router) || self.flushes_once(router)
     }
 
     /// Returns the time until `queued_count` trades must be flushed, if a flush is scheduled.
@@ -139,15 +142,22 @@ impl Schedule {
         if self.slack.is_none() {
             self.slack = Some(self.select_slack(now, router));
         }
-        let is_due = self.get_delay(now, router, queued_count) == Some(Duration::ZERO);
-        if is_due {
-            if self.flushes_once(router) && Some(self.get_spare_time(now, router)) <= self.slack {
-                self.closed_slot = self.slot;
-            }
-            self.slack = None;
-            self.flushed_at = Some(now.instant);
+        if self.get_delay(now, router, queued_count) != Some(Duration::ZERO) {
+            return false;
         }
-        is_due
+        let is_skipped = self.is_late
+            && queued_count < self.get_flush_size(router)
+            && self.flushed_at.is_some_and(|at| now.instant < at + LATE_FLUSH_INTERVAL);
+        let is_scheduled = Some(self.get_spare_time(now, router)) <= self.slack;
+        if is_skipped || is_scheduled && self.flushes_once(router) {
+            self.closed_slot = self.slot;
+        }
+        if is_skipped {
+            self.slack = Some(self.select_slack(now, router));
+        } else {
+            (self.slack, self.flushed_at) = (None, Some(now.instant));
+        }
+        !is_skipped
     }
 
     /// Notes that the queue has become empty.
@@ -200,4 +210,8 @@ impl Schedule {
         let lead_time = router.get_lead_time_and_timeout(now.instant, self.slot).0;
         get_slot_time(&self.chain, self.slot).saturating_sub(now.estimate + lead_time)
     }
+}
+
+fn is_busy_size(block_size: u32, router: &Router) -> bool {
+    block_size as usize * router.count_validators().max(MIN_VALIDATOR_COUNT) > BUSY_COPY_COUNT
 }

@@ -228,7 +228,9 @@ impl Feed {
             }
             self.nearest.record_transfer_time(node, stream.get_transfer_time());
             self.nearest.continue_search(&self.reader, &self.nodes);
-            if let Some(nearer_node) = self.nearest.take_move(&self.nodes, node) {
+            if self.timing.allows_move()
+                && let Some(nearer_node) = self.nearest.take_move(&self.nodes, node)
+            {
                 return Ok(nearer_node);
             }
         }

@@ -37,6 +37,7 @@ impl<R> Dispatcher<R> {
         // A fallback block is empty, whatever waits.
         let is_fallback = header.is_fallback();
         let is_overloaded = self.router.is_overloaded(now.instant);
+        let is_late = self.schedule.crowd.is_late(&self.chain, now, header.slot);
         for (&sequence, batch) in &mut self.batches {
             let Some(acknowledged_at) = batch.acknowledged_at else { continue };
             batch.recipients.retain(|producer| producers.contains(producer));
@@ -47,7 +48,7 @@ impl<R> Dispatcher<R> {
             let needs_no_stream =
                 batch.recipients.contains(&header.producer) || batch.recipients == [primary];
             let delay = match (is_congested, needs_no_stream) {
-                (true, _) => batch.resend_delay * (1 + u32::from(is_overloaded)),
+                (true, _) => batch.resend_delay * (1 + u32::from(is_overloaded || is_late)),
                 (false, true) => Duration::ZERO,
                 (false, false) => parameters.network_delay() * DELIVERY_DELAY_COUNT,
             };
@@ -81,10 +82,13 @@ impl<R> Dispatcher<R> {
     }
 
     /// Queues the batches that only the primary of an overdue block has acknowledged. If it is
-    /// merely slow, it has passed them on, and the second recipient does not stream them again.
+    /// merely slow, it has passed them on, and the second recipient does not stream them again. After an
+    /// earlier late block, the primary is not the likely cause.
     pub(super) fn queue_overdue_batches(&mut self, now: Now) {
         let is_overdue = self.get_overdue_delay(now) == Some(Duration::ZERO);
-        if let Some(slot) = self.awaited_slot.take_if(|_| is_overdue) {
+        if let Some(slot) = self.awaited_slot.take_if(|_| is_overdue)
+            && !self.schedule.is_late()
+        {
             self.queue_sole_copies(self.router.get_primary(slot));
         }
     }
@@ -110,7 +114,14 @@ impl<R> Dispatcher<R> {
         }
     }
 
-    /// Sends the queued batches, oldest first. Returns false if one has to wait for capacity.
+    /// Returns the next time after `now` at which the pause of a queued batch ends.
+    pub(super) fn find_next_resend(&self, now: Instant) -> Option<Instant> {
+        let times = self.send_queue.iter().map(|sequence| self.batches[sequence].sendable_at);
+        times.filter(|&at| at > now).min()
+    }
+
+    /// Sends the queued batches, oldest first. Returns false if one has to wait for capacity, or for
+    /// the pause after a refusal.
     pub(super) fn resend_batches(
         &mut self,
         now: Now,
@@ -121,6 +132,12 @@ impl<R> Dispatcher<R> {
         while let Some(&sequence) = self.send_queue.range(next_sequence..).next() {
             next_sequence = sequence + 1;
             let batch = self.batches.get_mut(&sequence).expect("a queued batch exists");
+            if batch.sendable_at > now.instant {
+                match batch.recipients.is_empty() {
+                    true => return false,
+                    false => continue,
+                }
+            }
             let mut candidates =
                 self.router.list_candidates(now.instant, target.slot, &batch.recipients);
             if batch.accepted_at.is_some() {

@@ -2,6 +2,7 @@
 
 mod corrections;
 mod cost;
+mod crowd;
 mod epochs;
 mod flushes;
 mod harness;

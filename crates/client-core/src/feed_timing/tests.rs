@@ -84,6 +84,7 @@ fn node_that_is_late_whenever_the_tolerance_allows_is_left_once_in_ten_blocks_at
         is_left
     };
     assert!((0..1_000).filter(is_left).count() < 100);
+    assert!(!timing.allows_move());
     (0..60).for_each(|_| timing.record_block(Duration::ZERO));
     assert_eq!(timing.tolerance, MIN_TOLERANCE);
 }

@@ -63,12 +63,12 @@ impl NearestNodes {
         }
     }
 
+    fn is_local(&self, node: NodeId) -> bool {
+        self.round_trips.borrow().get(&node).is_some_and(|&time| time < NEAR_ROUND_TRIP)
+    }
+
     pub fn record_transfer_time(&mut self, current_node: NodeId, transfer_time: Duration) {
-        let is_local = self
-            .round_trips
-            .borrow()
-            .get(&current_node)
-            .is_some_and(|&time| time < NEAR_ROUND_TRIP);
+        let is_local = self.is_local(current_node);
         self.is_congested = is_local && transfer_time > MAX_TRANSFER_TIME;
         if is_local {
             self.transfer_times.insert(current_node.role, transfer_time);
@@ -121,7 +121,10 @@ impl NearestNodes {
             let fastest = nearest.iter().filter(|&node| get_time(node) == minimum);
             fastest.filter(|&&node| node != current_node).choose(&mut rand::rng())?
         } else {
-            nearest.first().filter(|_| is_allowed)?
+            // Long first probes may differ only by their queues.
+            let is_certain =
+                |&&node: &&NodeId| self.distances_known_at <= now || self.is_local(node);
+            nearest.first().filter(is_certain).filter(|_| is_allowed)?
         };
         self.next_move_at = now + MIN_MOVE_INTERVAL;
         Some(next_node)

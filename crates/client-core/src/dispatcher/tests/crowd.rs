@@ -1,0 +1,101 @@
+//! Flushes and resends in a network with many members.
+
+use std::collections::BTreeSet;
+
+use hinterland_types::testing::FixtureConfig;
+
+use super::harness::Harness;
+use crate::router::Reply;
+
+const SLOT_COUNT: u64 = 30;
+
+fn create_harness() -> Harness {
+    Harness::with_config(
+        FixtureConfig { participant_count: 600, ..Default::default() },
+        Default::default(),
+    )
+}
+
+/// Submits `trade_count` trades evenly before each slot, whose block has `block_size` confirmations
+/// unless the chain is stalled. Returns the time before the next slot and the size of each batch.
+fn run_slots(
+    harness: &mut Harness,
+    block_size: u32,
+    trade_count: u64,
+    is_stalled: bool,
+) -> Vec<(u64, usize)> {
+    let (mut ids, mut sent) = (BTreeSet::new(), Vec::new());
+    let first_slot = harness.time_ms / 500 + 1;
+    for slot in first_slot..first_slot + SLOT_COUNT {
+        harness.dispatcher.schedule.record_block_size(block_size);
+        for index in 0..trade_count {
+            harness.run_until(500 * (slot - 1) + 10 + index * 490 / trade_count);
+            harness.submit_trades(slot * trade_count + index..slot * trade_count + index + 1);
+        }
+        harness.run_until(500 * slot);
+        let new = harness.sent.iter().filter(|sent| ids.insert(sent.batch.id()));
+        sent.extend(new.map(|sent| (500 - sent.time_ms % 500, sent.batch.trade_count())));
+        if !is_stalled {
+            harness.execute_sent_batches(slot, &[]);
+        }
+    }
+    sent
+}
+
+#[test]
+fn quiet_member_of_a_busy_network_flushes_once_per_block_at_a_random_time() {
+    let sent = run_slots(&mut create_harness(), 40_000, 25, false);
+    let leads_ms = BTreeSet::from_iter(sent.iter().map(|batch| batch.0));
+    assert!(sent.len() as u64 == SLOT_COUNT && leads_ms.len() > 8, "batches {sent:?}");
+    assert!(leads_ms.iter().all(|lead_ms| (20..80).contains(lead_ms)), "batches {sent:?}");
+}
+
+#[test]
+fn active_member_of_a_busy_network_flushes_every_48_trades() {
+    let sent = run_slots(&mut create_harness(), 40_000, 200, false);
+    assert!(sent.iter().all(|batch| batch.1 <= 48), "batches {sent:?}");
+    assert!(sent.len() as u64 <= 5 * SLOT_COUNT, "batches {sent:?}");
+}
+
+#[test]
+fn small_blocks_spread_the_early_flush_and_keep_the_last() {
+    let sent = run_slots(&mut create_harness(), 3_000, 100, false);
+    let leads_ms = BTreeSet::from_iter(sent.into_iter().map(|batch| batch.0));
+    assert!(leads_ms.range(100..300).count() > 10, "leads {leads_ms:?}");
+    assert!(leads_ms.first() < Some(&10), "leads {leads_ms:?}");
+}
+
+#[test]
+fn late_results_make_a_member_flush_every_third_slot_until_they_arrive() {
+    let mut harness = create_harness();
+    let sent = run_slots(&mut harness, 40_000, 10, true);
+    assert!(
+        (SLOT_COUNT / 3..=SLOT_COUNT / 3 + 2).contains(&(sent.len() as u64)),
+        "batches {sent:?}"
+    );
+    let mut ids = BTreeSet::new();
+    harness.sent.retain(|sent| ids.insert(sent.batch.id()));
+    harness.execute_sent_batches(SLOT_COUNT + 2, &[]);
+    assert_eq!(run_slots(&mut harness, 40_000, 10, false).len() as u64, SLOT_COUNT);
+}
+
+#[test]
+fn empty_blocks_of_a_stall_do_not_end_the_single_flush() {
+    let mut harness = create_harness();
+    harness.dispatcher.schedule.record_block_size(4_000_000);
+    assert_eq!(run_slots(&mut harness, 0, 25, false).len() as u64, SLOT_COUNT);
+}
+
+#[test]
+fn refused_batch_passes_three_producers_at_once_and_then_backs_off() {
+    let mut harness = create_harness();
+    harness.replies = [Some(Reply::Overloaded); 7];
+    harness.submit_trades(0..1);
+    harness.run_until(10_000);
+    let times_ms = Vec::from_iter(harness.sent.iter().map(|sent| sent.time_ms));
+    assert!(times_ms[0] == times_ms[2] && times_ms.len() <= 15, "times {times_ms:?}");
+    harness.replies = [Some(Reply::Accepted); 7];
+    harness.sent.clear();
+    harness.execute_sent_batches(25, &[]);
+    assert_eq!(harness.pending_tags, [0]);
+}
