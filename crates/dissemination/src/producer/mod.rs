@@ -12,6 +12,7 @@ mod pacing;
 mod pool;
 mod queue;
 mod quorum;
+mod readiness;
 mod selection;
 mod stream;
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use hinterland_types::clock::Instant;
 use hinterland_types::{Batch, Block, MAX_BLOCK_BYTES, Name, RECENT_SIZE_COUNT, Role, Slot};
 
 use super::Producer;
@@ -18,6 +19,11 @@ use crate::{SlotStatus, StreamId};
 /// One signer gets this fraction of what a quorum replays in time, because all others in the block wait
 /// for its build and its replay (`journal/data-path/bursts.md`).
 const SIGNER_SHARE_DIVISOR: u32 = 4;
+
+/// A block of up to this size executes stream by stream, which gives the shortest manifest.
+const MAX_SEQUENTIAL_SIZE: usize = 50_000;
+/// In a larger block, a stream's turn takes the batches that have arrived within this time.
+const TURN_MS: u128 = 50;
 
 pub(super) type Selection = Vec<(Location, Candidate)>;
 
@@ -64,11 +70,15 @@ impl Producer {
             let share = capacity as usize / context.chain.count_nodes(Role::Producer);
             size_limit = size_limit.min(share.max(MIN_SIZE_LIMIT as usize));
         }
-        let is_full = reduce_to_limits(&mut candidates, size_limit, signer_limit as usize);
-        // The first stream rotates by slot, so that no producer's clients always execute first.
-        candidates.sort_by_cached_key(|((id, _), _)| {
-            context.chain.get_producer_rank(slot, id.stream.producer)
-        });
+        let get_ready_time = |candidate: &Candidate| {
+            self.unmatched
+                .readiness
+                .find_ready_time(&candidate.batch)
+                .unwrap_or(candidate.arrived_at)
+        };
+        let limits = Limits { size_limit, signer_limit: signer_limit as usize };
+        let is_full = reduce_to_limits(&mut candidates, limits, context.now(), get_ready_time);
+        order_candidates(context, slot, &mut candidates);
         self.selection = (candidates, is_full && !is_limited);
         self.selection.0.iter().map(|(_, candidate)| candidate.batch.clone()).collect()
     }
@@ -104,22 +114,59 @@ impl Producer {
     }
 }
 
-/// Reduces `candidates` to `size_limit`, and keeps their order. Returns whether it has omitted any.
+/// Sorts `candidates`, which are in the order of their streams, into the order of execution.
 ///
-/// The oldest batch always goes, even beyond the limit. Up to half of the block then goes to the
-/// signers with the least waiting, so that a burst delays only its sender. The rest goes to the oldest
-/// batches, because the two sides of a trade arrive together and a block that splits them has to
-/// store one as pending. A signer stops at `signer_limit` if another has less waiting, and would be
-/// delayed by the replay of the rest.
-fn reduce_to_limits(candidates: &mut Selection, size_limit: usize, signer_limit: usize) -> bool {
+/// The first stream rotates by slot, so that no producer's clients always execute first. A confirmation
+/// uses quota until its counterpart executes, so in a large block the streams take turns.
+fn order_candidates(context: &Context, slot: Slot, candidates: &mut Selection) {
+    let size: usize = candidates.iter().map(|(_, candidate)| get_size(&candidate.batch)).sum();
+    let mut turns = BTreeMap::<Location, u128>::new();
+    if size > MAX_SEQUENTIAL_SIZE {
+        for stream in candidates.chunk_by(|(left, _), (right, _)| left.0.stream == right.0.stream) {
+            // A repaired chunk arrives after later ones, and a manifest must keep their order.
+            let mut turn = u128::MAX;
+            for (location, candidate) in stream.iter().rev() {
+                turn = turn.min(candidate.arrived_at.0.as_millis() / TURN_MS);
+                turns.insert(*location, turn);
+            }
+        }
+    }
+    candidates.sort_by_cached_key(|(location @ (id, _), _)| {
+        (turns.get(location).copied(), context.chain.get_producer_rank(slot, id.stream.producer))
+    });
+}
+
+#[derive(Clone, Copy)]
+struct Limits {
+    size_limit: usize,
+    /// A signer stops here if another has less waiting, and would be delayed by the replay of the rest.
+    signer_limit: usize,
+}
+
+/// Reduces `candidates` to the limits, and keeps their order. Returns whether it has omitted any.
+///
+/// The batch with the earliest ready time always goes, even beyond the limit. Up to half of the block
+/// then goes to the signers with the least waiting, so that a burst delays only its sender. Beyond an
+/// equal share, their batches must be ready. The rest goes in order of the ready times, which are about
+/// the same for both sides of a trade.
+fn reduce_to_limits(
+    candidates: &mut Selection,
+    Limits { size_limit, signer_limit }: Limits,
+    now: Instant,
+    get_ready_time: impl Fn(&Candidate) -> Instant,
+) -> bool {
     let mut signer_sizes = BTreeMap::<Name, usize>::new();
     for (_, Candidate { batch, .. }) in candidates.iter() {
         *signer_sizes.entry(batch.signer()).or_default() += get_size(batch);
     }
     let mut by_age: Vec<_> =
         candidates.iter().map(|(_, candidate)| candidate).enumerate().collect();
-    by_age.sort_by_key(|(_, candidate)| candidate.arrived_at);
+    by_age.sort_by_cached_key(|(_, candidate)| get_ready_time(candidate));
+    let equal_share = size_limit / 2 / signer_sizes.len().max(1);
     let mut by_signer = by_age.clone();
+    by_signer.retain(|(_, candidate)| {
+        signer_sizes[&candidate.batch.signer()] <= equal_share || get_ready_time(candidate) <= now
+    });
     by_signer.sort_by_cached_key(|(_, candidate)| signer_sizes[&candidate.batch.signer()]);
 
     let mut is_selected = vec![false; candidates.len()];
@@ -154,58 +201,4 @@ fn reduce_to_limits(candidates: &mut Selection, size_limit: usize, signer_limit:
 }
 
 #[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use hinterland_types::testing::{Fixture, get_utility_name};
-    use hinterland_types::{BatchContent, Nonce, ProducerIndex};
-
-    use super::super::{Instant, OwnStream};
-    use super::*;
-    use crate::ChunkId;
-
-    /// Returns the indexes of the batches that remain, of one trade each. Later ones are older, and
-    /// the limits count batches.
-    fn list_remaining(signers: &[u16], block_limit: usize, signer_limit: usize) -> Vec<u64> {
-        let fixture = Fixture::default();
-        let key = &fixture.member_keys[&get_utility_name(0)];
-        let stream = OwnStream::new(ProducerIndex(0), key.clone(), false).id;
-        let create_candidate = |(&utility, index): (&u16, u64)| {
-            let signer = get_utility_name(utility);
-            let trades = vec![fixture.create_trade("t", 0, 1)];
-            let content = BatchContent { signer, nonce: Nonce::ZERO, expiry_slot: Slot(1), trades };
-            let candidate = Candidate {
-                batch: Arc::new(Batch::sign(&fixture.chain, key, content)),
-                arrived_at: Instant::default() + Duration::from_millis(100 - index),
-                is_verified: true,
-                run_indexes: index..index + 1,
-                run_digest: 0,
-                run_length: 1,
-            };
-            ((ChunkId { stream, index }, 0), candidate)
-        };
-        let mut candidates: Selection = signers.iter().zip(0..).map(create_candidate).collect();
-        let size = get_size(&candidates[0].1.batch);
-        let has_omitted =
-            reduce_to_limits(&mut candidates, block_limit * size, signer_limit * size);
-        assert_eq!(has_omitted, candidates.len() < signers.len());
-        candidates.iter().map(|((id, _), _)| id.index).collect()
-    }
-
-    #[test]
-    fn burst_keeps_its_oldest_batches_and_is_limited_only_while_a_small_signer_waits() {
-        assert_eq!(list_remaining(&[1, 0, 0, 0, 0], 100, 2), [0, 3, 4]);
-        assert_eq!(list_remaining(&[0, 0, 0], 100, 2), [0, 1, 2]);
-        assert_eq!(list_remaining(&[0, 0, 0, 1, 1, 1], 100, 2), [0, 1, 2, 3, 4, 5]);
-    }
-
-    #[test]
-    fn full_block_gives_half_to_the_smallest_signers_and_the_rest_to_the_oldest_batches() {
-        assert_eq!(list_remaining(&[2, 1, 1, 1, 0, 0, 0, 0, 0, 0], 6, 100), [0, 3, 6, 7, 8, 9]);
-    }
-
-    #[test]
-    fn oldest_batch_goes_even_beyond_the_size_limit() {
-        assert_eq!(list_remaining(&[1, 0, 0], 0, 100), [2]);
-    }
-}
+mod tests;

@@ -28,7 +28,7 @@ pub(super) fn create_context() -> Context {
     Context::new(chain, topology, directory, ProducerIndex(0).into(), time)
 }
 
-fn create_batch(signer: u16, trade_count: usize, expiry_slot: u64) -> Arc<Batch> {
+pub(super) fn create_batch(signer: u16, trade_count: usize, expiry_slot: u64) -> Arc<Batch> {
     let create_trade = |index| FIXTURE.create_trade(&format!("{index:09}"), 0, 1);
     let trades = (0..trade_count).map(create_trade).collect();
     FIXTURE.sign_batch(get_utility_name(signer), Slot(expiry_slot), trades)

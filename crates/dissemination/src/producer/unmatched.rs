@@ -9,9 +9,10 @@ use foldhash::HashMap;
 use hinterland_types::clock::Instant;
 use hinterland_types::{Batch, IdentityDigest, Intent};
 
+use super::readiness::{BatchNumber, Readiness};
 use crate::context::Context;
 
-/// Further confirmations are not tracked. The table then takes 50 MB.
+/// Further confirmations are not tracked. The table then takes 70 MB.
 const MAX_UNMATCHED_COUNT: usize = 1_000_000;
 /// A confirmation is forgotten after this many final blocks, or up to `EXPIRY_PERIOD` more.
 const MAX_AGE: u32 = 120;
@@ -30,6 +31,8 @@ type PairKey = [u32; 2];
 struct Confirmation {
     pair: PairKey,
     block_number: u32,
+    /// Its batch, unless its counterparty seems to withhold it.
+    awaiting_batch: Option<BatchNumber>,
 }
 
 /// The confirmations of one signer for trades with one counterparty.
@@ -79,6 +82,7 @@ pub(super) struct Unmatched {
     /// By participant index.
     participants: Vec<Participant>,
     totals: Totals,
+    pub readiness: Readiness,
     /// The number of final blocks so far.
     block_number: u32,
 }
@@ -125,6 +129,8 @@ impl Unmatched {
         self.participants[signer].streamed_at = Some(context.now());
         let is_withdrawal = batch.intent() == Intent::Withdraw;
         let has_space = self.confirmations.len() < MAX_UNMATCHED_COUNT;
+        let batch_number = self.readiness.get_next_number();
+        let mut awaited_count = 0;
         for (trade_index, &identity) in batch.get_digests().identities.iter().enumerate() {
             let parties = trades.get_indexes(trade_index);
             let is_party = signer == parties.buyer || signer == parties.seller;
@@ -132,35 +138,56 @@ impl Unmatched {
                 Entry::Vacant(entry) if is_party && has_space && !is_withdrawal => {
                     let counterparty = parties.buyer + parties.seller - signer;
                     let pair = [signer as u32, counterparty as u32];
-                    entry.insert(Confirmation { pair, block_number: self.block_number });
-                    self.update_pair(pair, |pair| pair.unmatched_count += 1);
+                    let counts = self.pairs.entry(pair).or_default();
+                    let is_awaited = counts.unmatched_count < counts.get_surplus_limit();
+                    counts.unmatched_count += 1;
+                    self.participants[signer].surplus += usize::from(is_awaited);
+                    awaited_count += usize::from(is_awaited);
+                    let awaiting_batch = is_awaited.then_some(batch_number);
+                    entry.insert(Confirmation {
+                        pair,
+                        block_number: self.block_number,
+                        awaiting_batch,
+                    });
                 }
                 Entry::Occupied(entry)
                     if (entry.get().pair[0] as usize == signer) == is_withdrawal =>
                 {
-                    let key = entry.remove().pair;
-                    let match_count = usize::from(!is_withdrawal);
-                    self.update_pair(key, |pair| {
-                        pair.unmatched_count -= 1;
-                        pair.recent_match_count += match_count;
-                    });
-                    self.participants[key[0] as usize].matched_at = context.now();
-                    for index in [key[0] as usize, signer] {
-                        self.participants[index].recent_match_count += match_count;
-                    }
+                    let confirmation = entry.remove();
+                    self.record_removal(
+                        context.now(),
+                        confirmation,
+                        (!is_withdrawal).then_some(signer),
+                    );
                 }
                 _ => {}
             }
         }
+        self.readiness.record_batch(context.now(), batch, awaited_count);
     }
 
+    /// Records that `second_signer` has matched `confirmation`, or else that it is withdrawn.
     #[inline]
-    fn update_pair(&mut self, key: PairKey, update: impl FnOnce(&mut Pair)) {
-        let pair = self.pairs.entry(key).or_default();
-        let surplus = &mut self.participants[key[0] as usize].surplus;
-        *surplus -= pair.get_surplus();
-        update(pair);
-        *surplus += pair.get_surplus();
+    fn record_removal(
+        &mut self,
+        now: Instant,
+        confirmation: Confirmation,
+        second_signer: Option<usize>,
+    ) {
+        if let Some(number) = confirmation.awaiting_batch {
+            self.readiness.record_match(now, number);
+        }
+        let pair = self.pairs.get_mut(&confirmation.pair).expect("every confirmation is counted");
+        let first_signer = &mut self.participants[confirmation.pair[0] as usize];
+        first_signer.surplus -= pair.get_surplus();
+        pair.unmatched_count -= 1;
+        pair.recent_match_count += usize::from(second_signer.is_some());
+        first_signer.surplus += pair.get_surplus();
+        if let Some(index) = second_signer {
+            first_signer.matched_at = now;
+            first_signer.recent_match_count += 1;
+            self.participants[index].recent_match_count += 1;
+        }
     }
 
     pub fn handle_final_block(&mut self) {
@@ -189,7 +216,7 @@ impl Unmatched {
 
     /// The caller recomputes the surpluses.
     fn remove_old_confirmations(&mut self) {
-        self.confirmations.retain(|_, Confirmation { pair, block_number }| {
+        self.confirmations.retain(|_, Confirmation { pair, block_number, .. }| {
             let is_old = self.block_number.wrapping_sub(*block_number) >= MAX_AGE;
             if is_old {
                 self.pairs.get_mut(pair).expect("every confirmation is counted").unmatched_count -=

@@ -162,3 +162,22 @@ fn unmatched_confirmations_are_forgotten() {
     }
     assert_eq!(streams.unmatched.totals().active_count, 0);
 }
+
+#[test]
+fn batch_is_ready_once_seven_eighths_are_matched_or_withheld_or_else_after_1_s() {
+    let mut streams = Streams::start();
+    let [followed, withheld] =
+        [[0, 1], [1, 2]].map(|parties| sign_trades(1, parties, 1_000..2_000));
+    let get_ready_ms = |streams: &Streams, batch| {
+        streams.unmatched.readiness.find_ready_time(batch).map(|time| time.0.as_millis())
+    };
+    for batch in [&followed, &withheld] {
+        streams.unmatched.record_batch(&streams.context, batch);
+    }
+    assert_eq!(get_ready_ms(&streams, &withheld), Some(0));
+    streams.set_time(200);
+    for (numbers, expected_ms) in [(1_000..1_874, 1_000), (1_874..1_875, 200)] {
+        streams.record_trades(0, [0, 1], numbers);
+        assert_eq!(get_ready_ms(&streams, &followed), Some(expected_ms));
+    }
+}

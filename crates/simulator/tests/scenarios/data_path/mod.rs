@@ -26,6 +26,7 @@ macro_rules! test_at_both_sizes {
 }
 
 mod attacks;
+mod backlogs;
 mod client_core;
 mod clients;
 mod congestion;
