@@ -112,7 +112,7 @@ struct MeasureArgs {
     #[arg(long = "fault", value_name = "NODES=MODE", value_parser = parse_fault)]
     faults: Vec<(Nodes, Fault)>,
     /// Acts at a time after the start of the load. The actions are kill, wipe, start, pause and
-    /// resume, each with :NODES, and rate:NODES:MBIT_S, loss:PERCENT, isolate:REGION, heal and
+    /// resume, each with :NODES, and rate:NODES:MBIT_S, loss:PERCENT, isolate:REGION, release:BINARY, heal and
     /// count-lagging.
     #[arg(long = "event", value_name = "OFFSET_S:ACTION")]
     events: Vec<Event>,

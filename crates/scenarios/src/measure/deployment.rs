@@ -25,6 +25,7 @@ use crate::resources::{read_memory_mib, sum_file_sizes};
 use crate::scenario::{Blocked, Nodes};
 
 const TASKSET: &str = "taskset";
+const RELEASE_FILE: &str = "release.json";
 
 /// Dropping this kills the nodes.
 pub struct Deployment<'a> {
@@ -72,10 +73,47 @@ impl<'a> Deployment<'a> {
         config_files.par_iter().try_for_each(|config_file| {
             run_command(Command::new(executable).args(["init", "--config"]).arg(config_file))
         })?;
+        for event in &options.events {
+            if let Action::Release { executable } = &event.action {
+                deployment.stage_release(executable, &config_files)?;
+            }
+        }
         for node in devnet.list_nodes() {
             deployment.start_node(node, faults.get(&node).copied())?;
         }
         Ok(deployment)
+    }
+
+    /// Stages `executable` once for all hosts, and writes the signed proposal of its release.
+    fn stage_release(&self, executable: &Path, config_files: &[PathBuf]) -> Result<()> {
+        let shared_directory = self.get_file("releases");
+        fs::create_dir(&shared_directory).context("a run can have one release")?;
+        for config_file in config_files {
+            let host_directory =
+                config_file.ancestors().nth(2).context("a host has no directory")?;
+            std::os::unix::fs::symlink(&shared_directory, host_directory.join("releases"))?;
+        }
+        let create_command = |arguments: &str| {
+            let mut command = Command::new(self.executable);
+            command.args(arguments.split(' ')).current_dir(self.get_file(""));
+            command.env("XDG_STATE_HOME", self.get_file("state"));
+            command
+        };
+        run_command(
+            create_command("upgrade stage --binary")
+                .arg(executable)
+                .arg("--config")
+                .arg(&config_files[0]),
+        )?;
+        let release =
+            fs::read_dir(shared_directory)?.next().context("no release is staged")??.file_name();
+        let options = format!("--genesis genesis.json --epoch 0 --output {RELEASE_FILE}");
+        run_command(create_command(&format!("upgrade schedule {options}")).arg(release))?;
+        ["operator-0", "operator-1"].into_iter().try_for_each(|name| {
+            let identity =
+                format!("--genesis genesis.json --key keys/{name}.secret.json --as {name}");
+            run_command(&mut create_command(&format!("transaction sign {identity} {RELEASE_FILE}")))
+        })
     }
 
     fn format_inventory(&self, options: &MeasureOptions) -> Result<String> {
@@ -132,7 +170,7 @@ impl<'a> Deployment<'a> {
     pub fn create_client_command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(TASKSET);
         command.args(["--cpu-list", &self.cores.format_list(None)]).arg(self.executable);
-        command.args([subcommand, "--genesis"]).arg(self.get_file("genesis.json"));
+        command.args(subcommand.split(' ')).arg("--genesis").arg(self.get_file("genesis.json"));
         command.env("XDG_STATE_HOME", self.get_file("state"));
         command.arg("--tls-roots").arg(self.get_file("tls-root.pem"));
         command
@@ -172,6 +210,13 @@ impl<'a> Deployment<'a> {
             Action::Isolate { region_index } => self.get_network()?.isolate_region(*region_index),
             Action::CountLagging => {
                 self.lagging_node_count = Some(read_status(self, 0)?.lagging_node_count)
+            }
+            Action::Release { .. } => {
+                let mut command = self.create_client_command("transaction submit");
+                command
+                    .arg("--receipts")
+                    .args([self.get_file("receipts"), self.get_file(RELEASE_FILE)]);
+                run_command(&mut command)?
             }
             Action::Heal => self.get_network()?.set_partition(&[], Blocked::default()),
         }

@@ -1,5 +1,6 @@
 //! The syntax of the `--event` and `--fault` options.
 
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -29,6 +30,10 @@ pub enum Action {
     Heal,
     /// Counts the nodes that have not caught up.
     CountLagging,
+    /// Schedules the release of a binary that is staged at the launch.
+    Release {
+        executable: PathBuf,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -48,6 +53,7 @@ impl Event {
             Action::SetLoss { .. }
             | Action::Isolate { .. }
             | Action::Heal
+            | Action::Release { .. }
             | Action::CountLagging => &[],
         }
     }
@@ -79,6 +85,9 @@ impl FromStr for Event {
                 let region_index = region_index.parse()?;
                 ensure!(region_index < REGION_COUNT, "REGION is not below {REGION_COUNT}");
                 Action::Isolate { region_index }
+            }
+            ["release", executable] => {
+                Action::Release { executable: std::path::absolute(executable)? }
             }
             ["heal"] => Action::Heal,
             ["count-lagging"] => Action::CountLagging,

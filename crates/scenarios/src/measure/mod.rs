@@ -22,7 +22,7 @@ use hinterland_types::{Chain, NodeId, NodeState, NodeStatus, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::deployment::Deployment;
-use self::event::Event;
+use self::event::{Action, Event};
 use self::side_load::SideLoad;
 use self::usage::{CpuSampler, Usage};
 use crate::history::{BENCH_REPORT_FILE, WORKLOAD_FILE};
@@ -155,6 +155,13 @@ pub fn measure_network(
 
     let mut report: Report = read_json(&report_file).context("bench has written no report")?;
     let status = read_status(&deployment, 0)?;
+    if options.events.iter().any(|event| matches!(event.action, Action::Release { .. })) {
+        let output = deployment.create_client_command("upgrade status").output()?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        if !output.status.success() || !message.contains(", release ") {
+            report.failures.push(format!("not every node runs the release: {message}"));
+        }
+    }
     let side_report = side_run.map(|run| run.wait_for_report(is_interrupted)).transpose()?;
     report.failures.extend(side_report.iter().flat_map(|side| side.failures.clone()));
     let load_end = start + Duration::from_secs(report.seconds.len() as u64);
