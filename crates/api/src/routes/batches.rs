@@ -29,7 +29,7 @@ const DECODED_TRADE_BYTES: usize = 128;
 /// Submits a signed batch. With `wait=true` it returns the results.
 #[utoipa::path(
     post, path = "/v1/batches",
-    params(("wait" = Option<bool>, Query)),
+    params(("wait" = Option<bool>, Query), ("first_epoch" = Option<u32>, Query)),
     security((), ("token" = [])),
     request_body(content((BatchRequest = "application/json"), ("application/octet-stream"))),
     responses((status = 200, body = BatchResponse), (status = 202, body = BatchAcknowledgement)),
@@ -102,7 +102,10 @@ pub async fn submit_batch(
     drop((batch, reservation));
     let _permit = connection.acquire_response_permit().await?;
     let results = collect_results(&state, &block, batch_id).await?;
-    Ok(Json(BatchResponse { batch_id, height: block.height(), results }).into_response())
+    let mut epoch_proofs = state.epochs.get_chain().list_epoch_proofs(block.proof.get_epoch());
+    epoch_proofs.retain(|proof| proof.get_next_epoch().0 > query.first_epoch);
+    Ok(Json(BatchResponse { batch_id, height: block.height(), results, epoch_proofs })
+        .into_response())
 }
 
 /// Returns the final block that executes `batch`, which was submitted at `start_height`.
@@ -181,14 +184,15 @@ async fn collect_results(
         batches.find(|(other, ..)| other.id() == batch_id).expect("block contains batch");
     let mut leaf_index = leaves.start;
 
+    // It lists no epoch proof, of which the response has one copy for all receipts.
+    let chain = state.chain.to_genesis();
     let mut results = Vec::new();
     let mut originals = Vec::<(ResultLocation, usize)>::new();
     for (trade, &outcome) in batch.iter_trades().zip(outcomes) {
         if let Outcome::Duplicate(location) = outcome {
             originals.push((location, results.len()));
         }
-        let receipt =
-            outcome.is_final().then(|| block.create_receipt(&state.epochs.get_chain(), leaf_index));
+        let receipt = outcome.is_final().then(|| block.create_receipt(&chain, leaf_index));
         results.push(TradeOutcome {
             trade_id: trade.to_trade_id(),
             outcome,
@@ -203,8 +207,7 @@ async fn collect_results(
         match state.blocks.load_block(group[0].0.height).await {
             Ok(original) => {
                 for &(location, index) in group {
-                    results[index].receipt =
-                        original.create_receipt(&state.epochs.get_chain(), location.leaf_index);
+                    results[index].receipt = original.create_receipt(&chain, location.leaf_index);
                 }
             }
             Err(error) if error.code() == ErrorCode::Overloaded => break,

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use hinterland_api_types::*;
-use hinterland_types::testing::parse_name;
+use hinterland_types::testing::{Fixture, parse_name};
 use hinterland_types::*;
 use serde_json::json;
 
@@ -225,4 +225,29 @@ async fn a_missing_original_of_a_duplicate_leaves_the_other_results() {
     );
     assert_eq!(duplicate.receipt, None);
     assert_eq!(settled.receipt.as_ref().unwrap().result, Outcome::Settled);
+}
+
+#[tokio::test]
+async fn answer_has_each_epoch_proof_once_and_only_after_first_epoch() {
+    let fixture = Fixture::default();
+    let fixture = fixture.restore(fixture.chain.genesis_block(), Epoch(7));
+    let mut server = TestServer::start_on_fixture(fixture, create_config(|_| {})).await;
+    server.restore();
+    let proofs = server.fixture.chain.list_epoch_proofs(Epoch(7));
+    for (parameter, expected) in [("", &proofs[..]), ("&first_epoch=7", &[])] {
+        let trades = ["a", "b"]
+            .map(|id| server.fixture.create_trade(&format!("{id}{}", expected.len()), 0, 1));
+        let batch = server.sign_batch("exchange", trades.into());
+        let path = format!("{WAIT_PATH}{parameter}");
+        let answer = server.post(&path, "exchange", to_json(&batch));
+        let accepted = server.accepted_batches.recv().await.unwrap();
+        server.finalize_block(&[accepted]);
+        let response: BatchResponse = answer.await.parse();
+        assert_eq!(response.epoch_proofs, expected);
+        for receipt in response.results.into_iter().map(|result| result.receipt.unwrap()) {
+            assert_eq!(receipt.epoch_proofs, []);
+            let complete = Receipt { epoch_proofs: proofs.clone(), ..receipt };
+            complete.verify(&server.fixture.chain.to_genesis()).unwrap();
+        }
+    }
 }
