@@ -121,7 +121,7 @@ impl Endpoint {
                 (peer, Link { own_key, peer_key, address, is_inbound: config.is_dialled_by(id) })
             })
             .collect();
-        links.extend(list_learner_links(&config, &topology));
+        link_learners(&mut links, &config, &topology);
         let identity = Identity::new(&config.network_key);
         let diallers = links.iter().filter(|(_, link)| link.is_inbound);
         let diallers =
@@ -287,8 +287,8 @@ impl Endpoint {
     }
 }
 
-/// Lists a member's links to the learners, which already try to connect as they would after the change.
-fn list_learner_links(config: &NetworkConfig, topology: &Topology) -> Vec<(NodeId, Link)> {
+/// Gives a member its links to the learners, which already try to connect as they would after the change.
+fn link_learners(links: &mut BTreeMap<NodeId, Link>, config: &NetworkConfig, topology: &Topology) {
     let NetworkConfig { chain, node, network_key, peer_scope, pending_change, .. } = config;
     let has_learners = |pending: &&Arc<PendingChange>| {
         pending.change.epoch == chain.epoch()
@@ -303,8 +303,11 @@ fn list_learner_links(config: &NetworkConfig, topology: &Topology) -> Vec<(NodeI
         address: update.address.clone(),
         is_inbound: config.is_dialled_by(update.node),
     };
-    let peers = learners.filter(|(_, update)| topology.are_peers(*node, update.node));
-    peers.map(|(peer, update)| (peer, create_link(update))).collect()
+    for (peer, update) in learners {
+        // The protocol would send blocks to a former node with the same name.
+        links.remove(&peer);
+        links.extend(topology.are_peers(*node, update.node).then(|| (peer, create_link(update))));
+    }
 }
 
 /// Lists the entries that a later one of `epochs` replaced with another address and key, each with its node

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use hinterland_network::{Lane, PeerScope};
 use hinterland_types::testing::Fixture;
-use hinterland_types::{Epoch, Hash, NodeId, NodeKeys, NodeUpdate, Role};
+use hinterland_types::{
+    DateTime, Epoch, Hash, NodeChange, NodeId, NodeKeys, NodeUpdate, PendingChange, Role, Timestamp,
+};
 
 use crate::harness::*;
 
@@ -73,6 +75,30 @@ fn former_node_of_any_epoch_is_a_peer_only_within_the_scope() {
     member.expect_event(Event::Connected(former_id));
     member.network.set_epoch(chain, network_key.clone(), PeerScope::Members);
     member.expect_event(Event::Disconnected(former_id));
+}
+
+#[test]
+fn learner_replaces_a_former_node_of_its_name_while_the_change_is_pending() {
+    let network = TestNetwork::new();
+    let (chain, id) = (change_nodes_twice(&network).chain, NodeId::new(Role::Producer, 1));
+    let member = network.start_modified_node(DIALLER, |config| {
+        (config.chain, config.peer_scope) = (chain.clone(), PeerScope::MembersAndFormerNodes);
+    });
+    let former = network.start_modified_node(id, |config| config.chain = chain.clone());
+    member.expect_event(Event::Connected(id));
+
+    let keys = NodeKeys::generate(id.role);
+    let (address, api_url) = (network.get_address(id).to_string(), String::new());
+    let update = NodeUpdate { node: id, address, api_url, keys: keys.public_keys() };
+    let change = NodeChange::new(chain.epoch(), Vec::new(), vec![update]);
+    let pending = PendingChange { change, expires_at: DateTime(Timestamp::now()) };
+    member.network.set_pending_change(Some(pending.into()));
+    member.expect_event(Event::Disconnected(id));
+    member.expect_silence();
+    former.network.set_epoch(chain, keys.network_key, PeerScope::Members);
+    member.expect_event(Event::Connected(id));
+    member.network.set_pending_change(None);
+    member.expect_event(Event::Disconnected(id));
 }
 
 #[test]
