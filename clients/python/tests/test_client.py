@@ -266,8 +266,12 @@ def test_receipts_of_every_epoch_verify_offline_in_both_clients(tmp_path):
         for change in (("--add", "validator-8", "--remove", "validator-1"), ("--rekey", "validator-0")):
             devnet.change_nodes(*change)
             resolutions += client.submit([create_trade() for _ in range(5)]).get_resolutions()
+        release = run_command("run", "--check", "--config", devnet.directory / "config" / "leader-0.toml").strip()
+        run_command("upgrade", "schedule", release, "--dir", devnet.directory, "--absent", "validator-0")
+        run_command("upgrade", "status", "--dir", devnet.directory, "--wait-s", 60)
+        resolutions += client.submit([create_trade() for _ in range(5)]).get_resolutions()
         receipts = [resolution.result.create_receipt() for resolution in resolutions]
-        assert [len(receipt.get("epoch_proofs", [])) for receipt in receipts[::5]] == [0, 1, 2]
+        assert [len(receipt.get("epoch_proofs", [])) for receipt in receipts[::5]] == [0, 1, 2, 3]
         for index, (receipt, resolution) in enumerate(zip(receipts, resolutions, strict=True)):
             assert verify_receipt(devnet.load_chain(), receipt) == resolution.result
             (tmp_path / f"{index}.json").write_text(json.dumps(receipt))

@@ -77,6 +77,7 @@ fn start_staged_release(config: &NodeConfig) -> Result<(), NodeError> {
 pub fn check_node(config: &NodeConfig) -> Result<(), NodeError> {
     let (chain, _) = load_chain(config)?;
     check_data_release(config)?;
+    hinterland_storage::check_log_formats(&config.data_directory, chain.id(), config.node)?;
     config.get_state_directory().inspect_checkpoints(&chain)?;
     let handle = Arc::new(SharedHandle::new(&chain, config.node, Arc::new(Metrics::new())));
     Api::new(EpochRegistry::new(chain.clone()), handle, create_api_config(config, &chain))?;

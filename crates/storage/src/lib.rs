@@ -24,7 +24,7 @@ pub use index::{
 };
 pub use log::{
     DEFAULT_SEGMENT_LENGTH, EvidenceSummary, Scrubber, Store, StoreContents, StoreReader,
-    StoredInvalidBlock,
+    StoredInvalidBlock, check_log_formats,
 };
 pub use member_index::{MemberIndex, MemberPart};
 pub use priority::lower_thread_priority;

@@ -129,8 +129,11 @@ fn a_node_refuses_an_unknown_format_version_and_changes_nothing() {
     segment[47..55].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, segment).unwrap();
 
-    let output = workspace.run_command("run --config net/config/validator-0.toml", 1);
-    assert!(output.stderr.contains("version 99"), "{output:?}");
+    for option in ["--check", ""] {
+        let output =
+            workspace.run_command(&format!("run --config net/config/validator-0.toml {option}"), 1);
+        assert!(output.stderr.contains("version 99"), "{output:?}");
+    }
     assert!(read_files(&data_directory) == files, "the node changed its data directory");
 }
 

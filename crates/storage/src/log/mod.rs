@@ -12,6 +12,6 @@ mod writer;
 
 pub use evidence::{EvidenceSummary, StoredInvalidBlock};
 pub use reader::StoreReader;
-pub use recovery::StoreContents;
+pub use recovery::{StoreContents, check_log_formats};
 pub use scrubber::Scrubber;
 pub use writer::{DEFAULT_SEGMENT_LENGTH, Store};

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 
-use hinterland_types::{Block, BlockId, Height, SafetyRecord};
+use hinterland_types::{Block, BlockId, ChainId, Height, NodeId, SafetyRecord};
 
 use super::StoreReader;
 use super::catalog::Catalog;
@@ -40,14 +41,27 @@ pub struct RecoveredLog {
     pub summary: Summary,
 }
 
-pub fn recover_log(location: &LogLocation) -> Result<RecoveredLog> {
-    let mut sealed_segments = location.list_segments()?;
-    // Nothing is modified until every header and version has been checked.
+/// Fails if a segment in `directory` has an unknown format or another owner. It modifies nothing.
+pub fn check_log_formats(directory: &Path, chain_id: ChainId, node: NodeId) -> Result<()> {
+    let location = LogLocation { directory: directory.into(), chain_id, node };
+    let segments = if directory.is_dir() { location.list_segments()? } else { Vec::new() };
+    check_segments(&segments).map(drop)
+}
+
+/// Returns whether the header of the last segment is intact.
+fn check_segments(segments: &[Segment]) -> Result<bool> {
     let mut is_last_header_intact = false;
-    for segment in &sealed_segments {
+    for segment in segments {
         is_last_header_intact = segment.check_header()?;
         check_envelope_version(&segment.get_summary_path())?;
     }
+    Ok(is_last_header_intact)
+}
+
+pub fn recover_log(location: &LogLocation) -> Result<RecoveredLog> {
+    let mut sealed_segments = location.list_segments()?;
+    // Nothing is modified until every header and version has been checked.
+    let is_last_header_intact = check_segments(&sealed_segments)?;
     let create_segment = |sequence| location.create_segment(sequence).map(|new| (new, None));
     let (segment, bytes) = match sealed_segments.last() {
         None => create_segment(1)?,
