@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_consensus::{Action, Event, Message, Protocol, Time};
+use hinterland_consensus::{Action, Event, Message, Protocol, Task, Time};
 use hinterland_dissemination::VerificationTask;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -165,6 +165,9 @@ impl Dispatcher {
             }
             Action::Execute(task) => {
                 let timing = self.block_timer.record_task(&task);
+                if let Task::ExecuteDraft(draft) = &task {
+                    self.writes.push_write(Write::Draft(draft.clone()));
+                }
                 self.push_job(Job::Execute(task, timing));
             }
             // The verifier thread ends only when this sender is dropped.

@@ -10,7 +10,7 @@ use hinterland_api_types::BlockTiming;
 use hinterland_consensus::{Event, Publication};
 use hinterland_history::{Link, Repair};
 use hinterland_storage::{CheckpointWriter, StorageError, Store};
-use hinterland_types::{Block, Evidence, Height, SafetyRecord};
+use hinterland_types::{Block, Draft, Evidence, Height, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::checkpoints::CheckpointJob;
@@ -33,6 +33,8 @@ pub(crate) enum Write {
     Block(Arc<Block>),
     /// A block that needs no sync of its own, because that of a later publication covers it.
     Descendant(Arc<Block>),
+    /// Is only encoded.
+    Draft(Draft),
     Epoch(EpochWrite),
     Publication(Box<Publication>, Option<BlockTiming>),
     /// The writer of an installed snapshot, which precedes that snapshot's publication.
@@ -93,7 +95,7 @@ impl StorageThread {
     fn commit_group(&mut self, group: Vec<Write>) -> Result<(), StorageError> {
         self.metrics.storage_queue_length.dec_by(group.len() as u64);
         group.iter().try_for_each(|write| self.append_write(write))?;
-        if group.iter().all(|write| matches!(write, Write::Descendant(_))) {
+        if group.iter().all(|write| matches!(write, Write::Descendant(_) | Write::Draft(_))) {
             return Ok(());
         }
         let start = Instant::now();
@@ -125,6 +127,7 @@ impl StorageThread {
                 Write::Persist { .. }
                 | Write::Block(_)
                 | Write::Descendant(_)
+                | Write::Draft(_)
                 | Write::Epoch(_)
                 | Write::Evidence(_) => {}
             }
@@ -151,6 +154,10 @@ impl StorageThread {
             Write::Persist { blocks, record, .. } => {
                 blocks.iter().try_for_each(|block| self.store.append_block(block))?;
                 self.store.append_safety_record(record)
+            }
+            Write::Draft(draft) => {
+                self.store.pack_draft(draft);
+                Ok(())
             }
             Write::Epoch(epoch) => epoch.store_epoch(),
             Write::Block(block) | Write::Descendant(block) => self.store.append_block(block),

@@ -42,6 +42,20 @@ fn reopen_returns_every_record_across_segments() {
 }
 
 #[test]
+fn block_is_read_back_after_its_own_draft_and_after_that_of_another_payload() {
+    let [finalized, other] = [3, 4].map(|trade_count| create_finalized(1, trade_count));
+    for drafted in [&finalized.block, &other.block] {
+        let directory = create_directory();
+        let (mut store, _) = open_store(&directory);
+        store.pack_draft(&Draft::new(drafted.header(), drafted.batches().to_vec()).unwrap());
+        store.append_finalized(&finalized).unwrap();
+        store.sync().unwrap();
+        let actual = store.create_reader().read_finalized(Height(1)).unwrap();
+        assert_eq!(actual.as_ref(), Some(&finalized));
+    }
+}
+
+#[test]
 fn only_short_blocks_are_compressed_and_both_kinds_are_read_back() {
     for (batch_count, is_compressed) in [(1, true), (600, false)] {
         let directory = create_directory();

@@ -11,7 +11,8 @@ use std::path::Path;
 use borsh::BorshSerialize;
 use hinterland_history::Link;
 use hinterland_types::{
-    Block, BlockId, ChainId, Evidence, FinalizedBlock, Height, NodeId, SafetyRecord,
+    Block, BlockId, ChainId, Draft, Evidence, FinalizedBlock, Height, NodeId, PackedBlock,
+    SafetyRecord,
 };
 
 use super::compression::{BlockEncoding, pack_block};
@@ -41,6 +42,7 @@ pub struct Store {
     /// The positions of the finalization record and of its block record.
     unsynced_finalizations: BTreeMap<Height, (Position, Position)>,
     unsynced_evidence: Vec<Position>,
+    packed_draft: Option<PackedBlock>,
     safety_record: Option<SafetyRecord>,
     /// The sequence and the greatest height of the segment that pruning has last examined.
     oldest_segment: Option<(u32, Height)>,
@@ -117,6 +119,7 @@ impl Store {
             active: ActiveSegment::open(segment, summary)?,
             reader,
             unfinalized_blocks,
+            packed_draft: None,
             unsynced_finalizations: BTreeMap::new(),
             unsynced_evidence: Vec::new(),
             safety_record: contents.safety_record.clone(),
@@ -147,6 +150,12 @@ impl Store {
             }
             Ok(())
         })
+    }
+
+    /// Encodes the batches of `draft` for the block with the same payload, whose vote waits for its record.
+    /// It writes nothing.
+    pub fn pack_draft(&mut self, draft: &Draft) {
+        self.packed_draft = pack_block(draft.as_block());
     }
 
     pub fn append_safety_record(&mut self, record: &SafetyRecord) -> Result<()> {
@@ -311,7 +320,12 @@ impl Store {
         // instead of taking a record that it cannot decode for damage.
         self.store_links()?;
         let create_key = |encoding| RecordKey::Block { height, encoding };
-        let position = match pack_block(block) {
+        let payload_root = block.header().payload_root;
+        let draft =
+            self.packed_draft.take_if(|d| d.signed_header.header.payload_root == payload_root);
+        let signed_header = block.signed_header().clone();
+        let packed = draft.map(|draft| PackedBlock { signed_header, ..draft });
+        let position = match packed.or_else(|| pack_block(block)) {
             Some(packed) => self.append_record(create_key(BlockEncoding::Columns), &packed)?,
             None => self.append_record(create_key(BlockEncoding::Plain), block)?,
         };
