@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::TryFutureExt;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, TryFutureExt, stream};
 use hinterland_client::{
     ChainReader, Client, ClientOptions, ConfigError, Credentials, ReadError, Verified,
 };
@@ -17,6 +17,8 @@ use crate::{BenchError, Options, Report, Signing};
 
 /// How long the start waits for a recent block. On a stalled chain the run then starts anyway.
 const READY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Thousands of reads at once would outlast their timeouts, and each would then ask further nodes.
+const MAX_CONCURRENT_READS: usize = 128;
 
 /// Reads the current directory with `credentials`. If no node serves it, the run starts from that
 /// of the genesis file.
@@ -101,7 +103,7 @@ impl Members {
                 reader.inherit_height(first_reader).and_then(|()| reader.get_account(party)).await;
             (party, account.map(|a| Verified { height: a.height, value: a.value.cash_balance }))
         });
-        join_all(reads).await
+        stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_READS).collect().await
     }
 
     pub async fn check_balances(

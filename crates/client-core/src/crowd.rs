@@ -12,9 +12,7 @@ use crate::clock::{Now, get_slot_time};
 
 const MIN_MEMBER_COUNT: u32 = 500;
 /// About the CPU time that a node spends on a small batch and its trades.
-const SPREAD_PER_SIGNER: Duration = Duration::from_micros(50);
-/// With uneven traffic, a block has at least about this many confirmations per signer.
-const CONFIRMATIONS_PER_SIGNER: u32 = 3;
+const SPREAD_PER_MEMBER: Duration = Duration::from_micros(50);
 /// A small block lowers the estimate by one part in this number, so it outlasts a stall's empty blocks.
 const SIZE_DECAY_DIVISOR: u32 = 16;
 /// A block is late this long after the next slot's start. By then a backup's block has arrived.
@@ -27,7 +25,7 @@ const MAX_RESEND_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Crowd {
-    pub member_count: u32,
+    member_count: u32,
     /// The confirmations of the largest recent block.
     block_size: u32,
 }
@@ -47,23 +45,24 @@ impl Crowd {
         self.block_size
     }
 
-    /// Returns the time that a node needs for one batch of each signer, if a block has many.
+    fn is_large(&self) -> bool {
+        self.member_count >= MIN_MEMBER_COUNT
+    }
+
+    /// Returns the time that a node needs for one batch of each member, if there are many.
     pub fn find_spread(&self) -> Option<Duration> {
-        let signer_count = self.member_count.min(self.block_size / CONFIRMATIONS_PER_SIGNER);
-        (signer_count >= MIN_MEMBER_COUNT).then(|| SPREAD_PER_SIGNER * signer_count)
+        self.is_large().then(|| SPREAD_PER_MEMBER * self.member_count)
     }
 
     /// Returns whether there are many members, and the block of `slot` is late at `now`.
     pub fn is_late(&self, chain: &Chain, now: Now, slot: Slot) -> bool {
-        self.member_count >= MIN_MEMBER_COUNT
-            && get_slot_time(chain, slot.next()) + LATE_MARGIN < now.estimate
+        self.is_large() && get_slot_time(chain, slot.next()) + LATE_MARGIN < now.estimate
     }
 
     /// Returns the least time from the latest of a small batch's `request_count` requests to the next.
     pub fn draw_resend_pause(&self, request_count: u32, random: &mut impl Rng) -> Duration {
         let doubling_count = request_count.checked_sub(IMMEDIATE_REQUEST_COUNT);
-        let Some(doubling_count) = doubling_count.filter(|_| self.member_count >= MIN_MEMBER_COUNT)
-        else {
+        let Some(doubling_count) = doubling_count.filter(|_| self.is_large()) else {
             return Duration::ZERO;
         };
         let pause = MAX_RESEND_PAUSE.min(MIN_RESEND_PAUSE * (1 << doubling_count.min(8)));

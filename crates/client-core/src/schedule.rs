@@ -39,7 +39,7 @@ const MIN_VALIDATOR_COUNT: usize = 100;
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// An early flush delays no trade, so it is spread more widely than an only one.
-const EARLY_SPREAD_FACTOR: u32 = 6;
+const EARLY_SPREAD_FACTOR: u32 = 3;
 /// From this size, a batch's signature costs a node less than its trades.
 const CROWDED_BATCH_CONFIRMATIONS: usize = 48;
 /// The least time between the flushes of a member whose results are late. After 1.5 s, the producers
@@ -59,6 +59,8 @@ pub struct Schedule {
     is_late: bool,
     /// The latest slot that has had its only flush, or has been skipped.
     closed_slot: Slot,
+    /// The slot of the latest flush.
+    flushed_slot: Slot,
     random: StdRng,
 }
 
@@ -73,6 +75,7 @@ impl Schedule {
             crowd: Crowd::default(),
             is_late: false,
             closed_slot: Slot(0),
+            flushed_slot: Slot(0),
             random: StdRng::from_rng(random),
         }
     }
@@ -155,7 +158,7 @@ impl Schedule {
         if is_skipped {
             self.slack = Some(self.select_slack(now, router));
         } else {
-            (self.slack, self.flushed_at) = (None, Some(now.instant));
+            (self.slack, self.flushed_at, self.flushed_slot) = (None, Some(now.instant), self.slot);
         }
         !is_skipped
     }
@@ -184,7 +187,8 @@ impl Schedule {
         let draw_offset = |spread| self.random.random_range(Duration::ZERO..spread);
         let offset = spread.map(draw_offset).unwrap_or_default();
         if self.flushes_once(router) {
-            return MIDDLE_MARGIN + offset;
+            // A member that has flushed by size has few trades left, and few members are as active.
+            return MIDDLE_MARGIN + offset * u32::from(self.flushed_slot != self.slot);
         }
         let spread_early = early + offset * EARLY_SPREAD_FACTOR;
         let fixed = [spread_early, early, middle]

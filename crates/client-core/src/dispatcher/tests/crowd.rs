@@ -55,13 +55,14 @@ fn active_member_of_a_busy_network_flushes_every_48_trades() {
     let sent = run_slots(&mut create_harness(), 40_000, 200, false);
     assert!(sent.iter().all(|batch| batch.1 <= 48), "batches {sent:?}");
     assert!(sent.len() as u64 <= 5 * SLOT_COUNT, "batches {sent:?}");
+    assert!(sent.iter().all(|&(lead_ms, size)| size == 48 || lead_ms < 45), "batches {sent:?}");
 }
 
 #[test]
 fn small_blocks_spread_the_early_flush_and_keep_the_last() {
     let sent = run_slots(&mut create_harness(), 3_000, 100, false);
     let leads_ms = BTreeSet::from_iter(sent.into_iter().map(|batch| batch.0));
-    assert!(leads_ms.range(100..300).count() > 10, "leads {leads_ms:?}");
+    assert!(leads_ms.range(70..300).count() > 15, "leads {leads_ms:?}");
     assert!(leads_ms.first() < Some(&10), "leads {leads_ms:?}");
 }
 
