@@ -1,5 +1,6 @@
 //! Measures the CPU time and the memory that a connection uses, and charges its current account.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,6 +15,13 @@ use tokio::sync::Notify;
 use super::admission::VerifiedToken;
 use super::{Account, Budgets};
 use crate::panics::{ContainedPanic, contain_future, contain_panic};
+
+const MAX_READING_AGE: Duration = Duration::from_micros(20);
+
+thread_local! {
+    /// When this thread last read its CPU clock, and the value in microseconds.
+    static LAST_READING: Cell<Option<(Instant, u64)>> = const { Cell::new(None) };
+}
 
 tokio::task_local! {
     static CURRENT: Arc<Connection>;
@@ -36,14 +44,18 @@ struct Usage {
     active_at: Instant,
 }
 
-fn read_thread_cpu_time() -> Duration {
+/// Returns the CPU time that the calling thread has used.
+pub fn read_cpu_clock_us() -> u64 {
     let time = clock_gettime(ClockId::ThreadCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    let time_us = Duration::new(time.tv_sec as u64, time.tv_nsec as u32).as_micros() as u64;
+    LAST_READING.set(Some((Instant::now(), time_us)));
+    time_us
 }
 
-/// Returns the CPU time of the calling thread.
-pub fn read_cpu_clock_us() -> u64 {
-    read_thread_cpu_time().as_micros() as u64
+/// Saves a system call when polls follow each other. The time between them is charged to the later.
+fn read_recent_cpu_clock_us() -> u64 {
+    let recent = LAST_READING.get().filter(|(read_at, _)| read_at.elapsed() < MAX_READING_AGE);
+    recent.map_or_else(read_cpu_clock_us, |(_, time_us)| time_us)
 }
 
 impl Connection {
@@ -70,7 +82,7 @@ impl Connection {
     pub async fn run_task<F: Future>(self: Arc<Self>, task: F) -> Option<F::Output> {
         let mut task = pin!(CURRENT.scope(self.clone(), contain_future(task)));
         let metered_task = poll_fn(|context| {
-            self.usage.lock().charged_until_us = read_cpu_clock_us();
+            self.usage.lock().charged_until_us = read_recent_cpu_clock_us();
             let poll = task.as_mut().poll(context);
             self.charge_cpu_time();
             poll

@@ -1,6 +1,7 @@
 //! Keeps a connection's read buffer small, and charges it if large headers make it grow.
 
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -38,11 +39,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
             self.reservation = Some(Connection::get_current().reserve_memory(2 * free_bytes));
             self.max_free_bytes = free_bytes;
         }
-        let mut prefix =
-            ReadBuf::new(buffer.initialize_unfilled_to(free_bytes.min(MAX_READ_BYTES)));
+        // Most reads are empty or short, so a copy costs less than zeroing the free space.
+        let mut bytes = [MaybeUninit::uninit(); MAX_READ_BYTES];
+        let mut prefix = ReadBuf::uninit(&mut bytes[..free_bytes.min(MAX_READ_BYTES)]);
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut prefix))?;
-        let length = prefix.filled().len();
-        buffer.advance(length);
+        buffer.put_slice(prefix.filled());
         Poll::Ready(Ok(()))
     }
 }
