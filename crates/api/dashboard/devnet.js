@@ -6,7 +6,7 @@ import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSy
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 
-const binary = process.env.HINTERLAND ?? "../../../target/release/hinterland";
+export const binary = process.env.HINTERLAND ?? "../../../target/release/hinterland";
 const FAULTY_HOST_SOURCE = "../../cli/tests/end_to_end/faulty_host.c";
 
 export class Devnet {

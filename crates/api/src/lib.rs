@@ -17,6 +17,7 @@ mod routes;
 mod scan;
 mod server;
 mod state;
+pub mod static_files;
 mod tls;
 
 use std::path::Path;

@@ -30,6 +30,11 @@ impl HouseActivity {
         self.finalized.results.iter_results(self.finalized.block.batches())
     }
 
+    /// Returns the `leaf_index` of the first item of [`HouseActivity::iter_results`].
+    pub fn get_first_result_index(&self) -> u32 {
+        self.finalized.results.get_first_result_index()
+    }
+
     /// Iterates over all transactions, the refused ones included.
     pub fn iter_transactions(
         &self,

@@ -57,6 +57,7 @@ CREATE TABLE cash_entries (
     kind text NOT NULL,
     amount numeric NOT NULL,
     reference text,
+    cycle text,
     counterparty text,
     zone text,
     delivery_start timestamptz,

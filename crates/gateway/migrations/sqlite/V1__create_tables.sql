@@ -62,6 +62,7 @@ CREATE TABLE cash_entries (
     amount_text TEXT NOT NULL,
     amount REAL AS (CAST(amount_text AS REAL)),
     reference TEXT,
+    cycle TEXT,
     counterparty TEXT,
     zone TEXT,
     delivery_start TEXT,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::header;
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -14,7 +14,6 @@ use super::GatewayState;
 use super::admission::MayTrade;
 use super::error::{ApiError, ApiResult, ErrorCode};
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
 /// How long a read waits for one of the running ones to end.
 const READ_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -108,14 +107,8 @@ impl<S: Send + Sync> FromRequest<S> for Body {
         let media_type = request.headers().get(header::CONTENT_TYPE);
         let is_csv =
             media_type.is_some_and(|t| t.as_bytes().to_ascii_lowercase().starts_with(b"text/csv"));
-        match tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await {
-            Ok(Ok(bytes)) => Ok(Self { bytes, is_csv }),
-            Ok(Err(error)) if error.status() == StatusCode::PAYLOAD_TOO_LARGE => {
-                Err(ErrorCode::TooLarge.with_message(error.body_text()))
-            }
-            Ok(Err(error)) => Err(ErrorCode::InvalidRequest.with_message(error.body_text())),
-            Err(_) => Err(ErrorCode::RequestTimeout
-                .with_message(format_args!("the body did not arrive within {BODY_TIMEOUT:?}"))),
-        }
+        let bytes = Bytes::from_request(request, state).await;
+        let bytes = bytes.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
+        Ok(Self { bytes, is_csv })
     }
 }

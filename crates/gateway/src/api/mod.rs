@@ -5,6 +5,7 @@ mod admission;
 mod csv;
 mod error;
 mod extract;
+mod page;
 mod statement;
 mod submissions;
 mod trades;
@@ -28,7 +29,7 @@ use utoipa::{OpenApi as _, PartialSchema, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::admission::{Admission, MAX_BODY_BYTES, admit_request};
+use self::admission::{Admission, admit_request};
 use self::error::{ApiError, ApiResult, ErrorCode};
 use crate::data_directory::Tokens;
 use crate::mirror::Mirror;
@@ -115,9 +116,10 @@ pub fn create_router(
     let description = Arc::new(complete_description(description));
     let admission = Arc::new(Admission::new(tokens, max_requests_per_s));
     router
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(DefaultBodyLimit::disable())
         .route_layer(middleware::from_fn_with_state(admission, admit_request))
         .route("/openapi.json", get(async move || Json(description)))
+        .merge(page::create_router())
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             ErrorCode::MethodNotAllowed.with_message(format!("{} has no {method}", uri.path()))
         })

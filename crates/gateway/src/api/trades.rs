@@ -27,7 +27,7 @@ pub struct IdentityParameters {
 
 #[derive(Serialize, ToSchema)]
 pub struct TradeResponse {
-    /// `unknown` or `pending`, which have no proof, or a final result.
+    /// `unknown` or `pending`, which have no proof, a final result, or `cancelled`.
     status: String,
     height: Option<Height>,
     /// The terms of a final result.

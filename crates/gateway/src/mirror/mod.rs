@@ -1,14 +1,14 @@
 //! Copies the verified feed into SQL tables, exactly once. An outage of the database delays only this.
 //!
-//! `source` reads the blocks, `entries` derives their cash entries, `tables` turns both into `rows`,
+//! `source` reads the blocks, `tables` turns them and their `sums` into `rows`,
 //! and `database` passes those to `sqlite` or `postgresql`.
 
 mod database;
-mod entries;
 mod postgresql;
 mod rows;
 mod source;
 mod sqlite;
+mod sums;
 mod tables;
 
 use std::convert::Infallible;
@@ -137,14 +137,12 @@ async fn read_steps(
 ) -> Result<Infallible> {
     loop {
         let permit = steps.reserve().await?;
-        let blocks = source::read_blocks(&reader, scope, cursor).await?;
-        if let Some(last) = blocks.last() {
-            let writes = block_in_place(|| tables::create_append(cursor, &blocks));
-            cursor = last.cursor;
-            permit.send((writes, cursor.height));
+        let append = source::read_page(&reader, scope, cursor).await?;
+        let has_blocks = std::mem::replace(&mut cursor, append.end) != append.end;
+        if has_blocks {
+            permit.send((block_in_place(|| append.into_writes()), cursor.height));
         }
-        if blocks.is_empty() || cursor.height >= reader.get_verified_height() {
-            drop(blocks);
+        if !has_blocks || cursor.height >= reader.get_verified_height() {
             reader.wait_for_height(cursor.height.next()).await;
         }
     }

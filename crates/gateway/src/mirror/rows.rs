@@ -42,13 +42,10 @@ impl Rows {
         Self { table, text: String::new() }
     }
 
-    /// Adds a row that starts with `cells`, and is NULL after them.
     pub fn push_row(&mut self, cells: &[&dyn Display]) {
-        for index in 0..self.table.columns.len() {
-            if let Some(cell) = cells.get(index) {
-                write!(self.text, "{cell}").expect("a String accepts every write");
-            }
-            self.text.push('\t');
+        assert_eq!(cells.len(), self.table.columns.len(), "a row of {}", self.table.name);
+        for cell in cells {
+            write!(self.text, "{cell}\t").expect("a String accepts every write");
         }
         self.text.push('\n');
     }
@@ -61,6 +58,10 @@ impl Rows {
         let rows = self.text.split_terminator('\n');
         rows.map(|row| row.split_terminator('\t').map(|cell| Some(cell).filter(|c| !c.is_empty())))
     }
+}
+
+pub fn to_cell(value: Option<&impl Display>) -> &dyn Display {
+    value.map_or(&"", |value| value)
 }
 
 /// What one transaction does.

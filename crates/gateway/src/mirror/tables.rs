@@ -1,20 +1,21 @@
 //! The statements on the mirror's tables. Each change moves the cursor in the same transaction.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_api_types::FeedCursor;
 use hinterland_types::{
-    Amount, ChainId, DateTime, Height, Name, ProvenResult, Quantity, ResultLocation, Trade, TradeId,
+    Amount, CashMovement, ChainId, DateTime, Height, Name, ResultLocation, ResultRef, Timestamp,
+    Trade, TradeId,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::database::{Database, TextRow};
-use super::entries::{CashEntry, Delivery, Sums};
 use super::rows::Column::{Decimal, Plain};
-use super::rows::{Rows, Table, Writes};
-use super::source::MirroredBlock;
+use super::rows::{Rows, Table, Writes, to_cell};
+use super::sums::{Delivery, Sums};
 
 const BLOCKS: Table = Table {
     name: "blocks",
@@ -55,6 +56,7 @@ const CASH_ENTRIES: Table = Table {
         Plain("kind"),
         Decimal("amount"),
         Plain("reference"),
+        Plain("cycle"),
         Plain("counterparty"),
         Plain("zone"),
         Plain("delivery_start"),
@@ -135,66 +137,113 @@ fn create_sum_rows(sums: &Sums) -> [Rows; 2] {
     [balances, positions]
 }
 
-/// Returns the transaction that appends `blocks`, which follow `cursor`.
-pub fn create_append(cursor: FeedCursor, blocks: &[MirroredBlock]) -> Writes {
-    let [mut block_rows, mut results, mut cancellations, mut entries] = BLOCK_TABLES.map(Rows::new);
-    let mut sums = Sums::default();
-    for block in blocks.iter().filter(|block| block.count_rows() > 0) {
-        // With a fixed number of decimals, the order of the texts is that of the times.
-        let time = jiff::Timestamp::UNIX_EPOCH + Duration::from_millis(block.block_time.0);
-        let (height, time) = (&block.cursor.height, &format!("{time:.3}"));
-        block_rows.push_row(&[height, time, &block.cursor]);
-        for ProvenResult { leaf_index, outcome, submitter, trade, .. } in &block.results {
-            results.push_row(&[
-                height,
-                leaf_index,
-                time,
-                outcome,
-                submitter,
-                &trade.trade_id,
-                &trade.buyer,
-                &trade.seller,
-                &trade.zone,
-                &trade.delivery_start,
-                &trade.duration_min,
-                &trade.quantity_mwh,
-                &trade.price_per_mwh,
-            ]);
-        }
-        for &ResultLocation { height: result_height, leaf_index } in &block.cancellations {
-            cancellations.push_row(&[&result_height, &leaf_index, height]);
-        }
-        for (index, entry) in block.entries.iter().enumerate() {
-            let CashEntry { participant, kind, amount, reference, trade_side } = entry;
-            sums.add_entry(*participant, *amount, trade_side.map(|(_, delivery)| delivery));
-            match trade_side {
-                None => {
-                    entries.push_row(&[height, &index, time, participant, kind, amount, reference])
-                }
-                Some((counterparty, delivery)) => entries.push_row(&[
-                    height,
-                    &index,
-                    time,
-                    participant,
-                    kind,
-                    amount,
-                    reference,
-                    counterparty,
-                    &delivery.zone,
-                    &delivery.delivery_start,
-                    &delivery.duration_min,
-                    &delivery.quantity_mwh,
-                ]),
-            }
+/// Collects the rows of the blocks that follow a cursor.
+pub struct Append {
+    start: FeedCursor,
+    /// The cursor of the current block.
+    pub end: FeedCursor,
+    block_time: String,
+    /// The number of cash entries of the current block, or `None` before its first row.
+    entry_count: Option<u32>,
+    blocks: Rows,
+    results: Rows,
+    entries: Rows,
+    /// Each with the height that cancels it. Both parties report a cancellation.
+    cancellations: BTreeMap<ResultLocation, Height>,
+    sums: Sums,
+}
+
+impl Append {
+    pub fn new(cursor: FeedCursor) -> Self {
+        Self {
+            start: cursor,
+            end: cursor,
+            block_time: String::new(),
+            entry_count: None,
+            blocks: Rows::new(&BLOCKS),
+            results: Rows::new(&RESULTS),
+            entries: Rows::new(&CASH_ENTRIES),
+            cancellations: BTreeMap::new(),
+            sums: Sums::default(),
         }
     }
-    Writes {
-        cursor_update: format_cursor_update(cursor, blocks.last().map_or(cursor, |b| b.cursor)),
-        deletions: Vec::new(),
-        rows: [block_rows, results, cancellations, entries]
-            .into_iter()
-            .chain(create_sum_rows(&sums))
-            .collect(),
+
+    pub fn start_block(&mut self, cursor: FeedCursor, timestamp: Timestamp) {
+        // With a fixed number of decimals, the order of the texts is that of the times.
+        let time = jiff::Timestamp::UNIX_EPOCH + Duration::from_millis(timestamp.0);
+        (self.end, self.block_time, self.entry_count) = (cursor, format!("{time:.3}"), None);
+    }
+
+    /// Gives the current block its row, and returns its `entry_count`.
+    fn record_block(&mut self) -> u32 {
+        *self.entry_count.get_or_insert_with(|| {
+            self.blocks.push_row(&[&self.end.height, &self.block_time, &self.end]);
+            0
+        })
+    }
+
+    pub fn add_result(&mut self, leaf_index: u32, result: ResultRef) {
+        self.record_block();
+        let ResultRef { submitter, outcome, trade } = result;
+        self.results.push_row(&[
+            &self.end.height,
+            &leaf_index,
+            &self.block_time,
+            &outcome,
+            &submitter,
+            &trade.to_trade_id(),
+            trade.buyer,
+            trade.seller,
+            trade.zone,
+            &trade.delivery_start,
+            &trade.duration_min,
+            &trade.quantity_mwh,
+            &trade.price_per_mwh,
+        ]);
+    }
+
+    pub fn add_cancellation(&mut self, location: ResultLocation) {
+        self.cancellations.insert(location, self.end.height);
+    }
+
+    pub fn add_cash_entry(
+        &mut self,
+        participant: Name,
+        movement: &CashMovement,
+        delivery: Option<Delivery>,
+    ) {
+        let entry_index = self.record_block();
+        self.entry_count = Some(entry_index + 1);
+        self.sums.add_entry(participant, movement.cash_change, delivery);
+        let delivery = delivery.as_ref();
+        self.entries.push_row(&[
+            &self.end.height,
+            &entry_index,
+            &self.block_time,
+            &participant,
+            &movement.kind,
+            &movement.cash_change,
+            &movement.reference,
+            to_cell(movement.cycle.as_ref()),
+            to_cell(movement.counterparty.as_ref()),
+            to_cell(delivery.map(|delivery| &delivery.zone)),
+            to_cell(delivery.map(|delivery| &delivery.delivery_start)),
+            to_cell(delivery.map(|delivery| &delivery.duration_min)),
+            to_cell(delivery.map(|delivery| &delivery.quantity_mwh)),
+        ]);
+    }
+
+    pub fn into_writes(self) -> Writes {
+        let mut cancellations = Rows::new(&CANCELLATIONS);
+        for (location, height) in self.cancellations {
+            cancellations.push_row(&[&location.height(), &{ location.leaf_index }, &height]);
+        }
+        let rows = [self.blocks, self.results, cancellations, self.entries].into_iter();
+        Writes {
+            cursor_update: format_cursor_update(self.start, self.end),
+            deletions: Vec::new(),
+            rows: rows.chain(create_sum_rows(&self.sums)).collect(),
+        }
     }
 }
 
@@ -218,16 +267,16 @@ pub async fn undo_block(database: &mut Database, cursor: FeedCursor) -> Result<F
     let source = format!("cash_entries WHERE height = {height}");
     for mut row in database.select_rows(&columns, &source, &[]).await? {
         let (participant, Amount(units)) = (row.parse_next()?, row.parse_next()?);
-        let reversed_delivery = match row.parse_optional()? {
+        let delivery = match row.parse_optional()? {
             None => None,
             Some(zone) => Some(Delivery {
                 zone,
                 delivery_start: row.parse_next()?,
                 duration_min: row.parse_next()?,
-                quantity_mwh: Quantity(-row.parse_next::<Quantity>()?.0),
+                quantity_mwh: row.parse_next()?,
             }),
         };
-        sums.add_entry(participant, Amount(-units), reversed_delivery);
+        sums.add_entry(participant, Amount(-units), delivery.map(Delivery::to_reversed));
     }
     let format_deletion =
         |table: &Table| format!("DELETE FROM {} WHERE height = {height}", table.name);

@@ -185,7 +185,7 @@ impl Sequencer {
         if status.is_final() {
             self.resolve_corrected(id, Status::Superseded, Some((status, &result)));
         } else if status == Status::NotPending {
-            self.resolve_corrected(id, Status::Cancelled, Some((Status::Cancelled, &None)));
+            self.resolve_corrected(id, Status::Retracted, Some((Status::Retracted, &None)));
         }
         self.resolve_entry(id, status, result);
     }

@@ -25,7 +25,7 @@ pub enum Status {
     /// A later replacement has taken effect.
     Superseded,
     /// A later withdrawal came before these terms were pending.
-    Cancelled,
+    Retracted,
     Conflict,
     Mismatch,
     QuotaExceeded,
@@ -50,7 +50,7 @@ impl Status {
 
     /// Returns whether the ledger has refused the submission, so that another attempt may succeed.
     pub fn is_refusal(self) -> bool {
-        !(self.is_open() || self.is_final() || matches!(self, Self::Superseded | Self::Cancelled))
+        !(self.is_open() || self.is_final() || matches!(self, Self::Superseded | Self::Retracted))
     }
 }
 

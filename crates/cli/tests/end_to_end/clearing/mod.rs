@@ -9,7 +9,7 @@ use std::process::Command;
 use crate::harness::Workspace;
 
 /// Returns the fenced blocks of `document`, each with its language.
-fn list_code_blocks(document: &str) -> Vec<(&str, &str)> {
+pub fn list_code_blocks(document: &str) -> Vec<(&str, &str)> {
     document.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap()).collect()
 }
 

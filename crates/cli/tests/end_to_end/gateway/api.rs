@@ -171,6 +171,7 @@ fn bad_requests_get_a_clear_refusal_and_store_nothing() {
     };
     with_token("wrong").send_request("GET", "/v1/status", &Value::Null, 401);
     with_token("").send_request("POST", "/v1/trades", &trade, 401);
+    with_token("wrong").send_request("POST", "/v1/trades/bulk", &json!(vec![&trade; 40_000]), 401);
     let read_only =
         with_token(&fs::read_to_string(gateway.directory.join("read-only-token")).unwrap());
     read_only.get_json("/v1/account");

@@ -152,7 +152,7 @@ fn every_accepted_trade_has_one_result_and_the_tables_equal_the_proven_balance()
                 333 | 5_001 => &["settled"],
                 _ if trade.trade_id.as_str().starts_with("replaced") => &["superseded"],
                 _ if submission["intent"] == "withdraw" => &["withdrawn", "not_pending"],
-                _ => &["withdrawn", "cancelled"],
+                _ => &["withdrawn", "retracted"],
             };
             assert!(expected.contains(&submission["status"].as_str().unwrap()), "{submission}");
             if submission["status"] == "settled" {

@@ -18,8 +18,13 @@ fn both_databases_hold_each_kind_of_cash_entry_and_keep_text_as_text() {
     (trades[2]["seller"], trades[2]["price_per_mwh"]) = (json!("utility-002"), json!("-5.00"));
     agent.api.send_request("POST", "/v1/trades/bulk", &json!(trades), 200);
     workspace.run_command("keygen --role participant --output new", 0);
-    workspace.apply_action("admit new --public-key new.public.json --credit-limit 5");
+    workspace.apply_action("open-house-account new --public-key new.public.json");
+    workspace
+        .write_file("receipt.json", &agent.api.get_json("/v1/submissions/4/receipt").to_string());
+    workspace.write_file("fees.csv", "participant,amount\nutility-000,-1.50\nnew,1.50\n");
     for action in [
+        "cancel-trade receipt.json --replacement-id corrected --price-per-mwh 70",
+        "post-entries fees.csv --reference fees",
         "payment-from new 7 --reference P-1",
         "payment-to utility-001 0.01 --reference P-2",
         &format!(
@@ -42,17 +47,24 @@ fn both_databases_hold_each_kind_of_cash_entry_and_keep_text_as_text() {
     {
         assert_eq!(
             tables.query_rows("SELECT trade_id FROM trades ORDER BY height, leaf_index"),
-            trade_ids
+            [&trade_ids[..3], &["corrected"]].concat()
         );
         let query = "SELECT kind FROM cash_entries WHERE participant = 'utility-000' \
                      AND kind <> 'trade' ORDER BY height";
-        assert_eq!(tables.query_rows(query), ["obligation", "payment", "payment_reversal"]);
+        assert_eq!(
+            tables.query_rows(query),
+            ["cancellation", "transfer", "obligation", "payment", "payment_reversal"]
+        );
         assert_eq!(tables.query_rows("SELECT count(*) FROM trades WHERE price_per_mwh > 9"), ["3"]);
         assert_eq!(
             gateway.api.get_json("/v1/results?trade_id=%5CN")["results"][0]["trade"],
             trades[1]
         );
     }
+    let list_leaves =
+        |tables: Tables| tables.query_rows("SELECT height, leaf_index FROM results ORDER BY 1, 2");
+    assert_eq!(list_leaves(Tables::Postgresql(&server)), list_leaves(Tables::Sqlite(&buyer)));
+    assert!(buyer.api.get_json("/v1/results")["results"][1]["cancellation_height"].is_u64());
     auditor.api.send_request("POST", "/v1/trades", &trades[0], 403);
 
     let mut other = Gateway::start(&workspace, "utility-001", &server.format_arguments());

@@ -3,6 +3,7 @@
 mod api;
 mod databases;
 mod faults;
+mod guide;
 mod mirror;
 mod outbox;
 pub mod support;

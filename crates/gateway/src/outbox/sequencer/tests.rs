@@ -111,7 +111,7 @@ fn a_refusal_counts_only_after_the_batches_of_the_previous_process_have_expired(
     harness.assert_sends(&[]);
     harness.advance_time(RECOVERY_DURATION);
     harness.assert_sends(&[(2, Withdraw, 1)]);
-    harness.answer_with(2, NotPending).assert_changes(&[(1, Cancelled), (2, NotPending)]);
+    harness.answer_with(2, NotPending).assert_changes(&[(1, Retracted), (2, NotPending)]);
     harness.assert_sends(&[(3, Confirm, 2)]);
 }
 
@@ -144,7 +144,7 @@ fn quota_exceeded_is_retried_until_a_withdrawal() {
     }
     harness.accept_request(Withdraw, 1);
     harness.assert_sends(&[(2, Withdraw, 1)]);
-    harness.answer_with(2, NotPending).assert_changes(&[(1, Cancelled), (2, NotPending)]);
+    harness.answer_with(2, NotPending).assert_changes(&[(1, Retracted), (2, NotPending)]);
     harness.advance_time(QUOTA_RETRY_DELAY);
     harness.assert_sends(&[]);
 }
