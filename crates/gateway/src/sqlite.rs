@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hinterland_provisioning::files::{SECRET_MODE, create_file};
+use rusqlite::config::DbConfig;
 use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, OpenFlags};
 
 const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
+const CACHE_KIB: i64 = 32 << 10;
 
 /// Opens the file at `path` in WAL mode, in which readers do not block the writer. A new file is
 /// private to its owner.
@@ -22,6 +24,9 @@ pub fn open_database(path: &Path) -> Result<Connection> {
         let connection = Connection::open_with_flags(path, flags)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.pragma_update(None, "journal_mode", "WAL")?;
+        connection.pragma_update(None, "cache_size", -CACHE_KIB)?;
+        // Otherwise SQLite compiles a statement again for each value of an indexed parameter.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
         rusqlite::Result::<_>::Ok(connection)
     };
     open().with_context(|| format!("cannot open {}", path.display()))

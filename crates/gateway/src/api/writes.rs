@@ -150,7 +150,8 @@ pub async fn withdraw_trade(
     Query(parameters): Query<WithdrawParameters>,
 ) -> Reply<Submission> {
     let WithdrawParameters { buyer, seller, trade_id, wait, timeout_s } = parameters;
-    let trade = find_current_terms(&state, TradeIdentity { buyer, seller, trade_id }).await?;
+    let trade =
+        Box::pin(find_current_terms(&state, TradeIdentity { buyer, seller, trade_id })).await?;
     let parameters = SubmitParameters { wait, timeout_s, allow_id_reuse: None };
     accept_trade(&state, trader, trade, Intent::Withdraw, parameters).await
 }
@@ -182,7 +183,7 @@ pub async fn submit_bulk(
             expected_row_count: parameters.expected_row_count,
             ignore_column: parameters.ignore_column,
         };
-        let file = options.parse_file(&state, &body.bytes).await?;
+        let file = Box::pin(options.parse_file(&state, &body.bytes)).await?;
         (file.trades.iter_rows().collect(), file.notices)
     } else {
         (body.parse_json()?, Vec::new())
@@ -232,7 +233,8 @@ async fn accept_trades(
         })
     };
     if check_trades(&state.reader.get_directory()).is_err() {
-        let result = state.reader.check_directory(check_trades).await?;
+        // Unboxed, the future of this rare read would take memory in every waiting request.
+        let result = Box::pin(state.reader.check_directory(check_trades)).await?;
         result.map_err(|message| ErrorCode::InvalidRequest.with_message(message))?;
     }
     let options = RequestOptions { allow_id_reuse: allow_id_reuse == Some(true), idempotency_key };

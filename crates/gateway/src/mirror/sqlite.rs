@@ -20,7 +20,7 @@ impl SqliteDatabase {
     pub fn open(path: &Path) -> Result<Self> {
         let connection = open_database(path)?;
         // A power loss may then undo the last transactions, each together with its cursor.
-        connection.execute_batch("PRAGMA synchronous = NORMAL; PRAGMA cache_size = -16384")?;
+        connection.execute_batch("PRAGMA synchronous = NORMAL")?;
         connection.create_scalar_function(
             "add_amounts",
             2,

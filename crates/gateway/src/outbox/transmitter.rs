@@ -13,6 +13,8 @@ use super::submission::{Status, SubmissionId};
 use super::worker::Command;
 
 const MAX_SCREENED_COUNT: usize = 10_000;
+/// Bounds the requests that the gateway sends to the nodes with the permanent record.
+const MIN_SCREENING_INTERVAL: Duration = Duration::from_millis(4);
 const SCREENING_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 type CommandSender = std::sync::mpsc::Sender<Command>;
@@ -73,6 +75,7 @@ async fn screen_dispatches(
     submitter: Submitter,
 ) {
     while let Some(mut dispatches) = receiver.recv().await {
+        let next_start = tokio::time::Instant::now() + MIN_SCREENING_INTERVAL;
         while dispatches.len() < MAX_SCREENED_COUNT
             && let Ok(more) = receiver.try_recv()
         {
@@ -94,6 +97,7 @@ async fn screen_dispatches(
                 None => submitter.submit_dispatch(dispatch),
             }
         }
+        tokio::time::sleep_until(next_start).await;
     }
 }
 
