@@ -5,9 +5,9 @@ use hinterland_types::{Block, PackedBlock};
 
 use super::record::{MAX_PAYLOAD_LENGTH, RecordKey};
 
-/// Encoding a block of this length takes about 25 ms. The tables for a longer one miss the processor's
-/// caches, at a rate at which the processor is the limit.
-const MAX_PACKED_LENGTH: usize = 8 << 20;
+/// Encoding a block of this length takes about 15 ms. Longer ones come at rates at which the processor is
+/// the limit.
+const MAX_PACKED_LENGTH: usize = 4 << 20;
 /// No release has compressed a longer block with LZ4.
 const MAX_LZ4_LENGTH: usize = 2 << 20;
 
