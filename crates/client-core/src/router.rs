@@ -472,6 +472,22 @@ mod tests {
     }
 
     #[test]
+    fn slow_first_probe_after_fast_acknowledgements_does_not_raise_the_lead_time() {
+        let mut router =
+            Router::new(EpochRegistry::new(Fixture::default().chain), &mut rand::rng());
+        let (start, producer) = (Instant::now(), router.get_primary(Slot(0)));
+        for _ in 0..2 {
+            let request = router.open_request(start, producer, 1, false);
+            router.record_reply(&request, Reply::Accepted, start + Duration::from_millis(2));
+        }
+        router.record_probe(
+            producer,
+            Probe { round_trip: Duration::from_secs(1), ..Probe::default() },
+        );
+        assert_eq!(router.get_lead_time_and_timeout(start, Slot(0)).0, Duration::from_millis(5));
+    }
+
+    #[test]
     fn idle_client_repeats_only_a_slow_first_probe_and_only_twice() {
         let mut router =
             Router::new(EpochRegistry::new(Fixture::default().chain), &mut rand::rng());

@@ -95,8 +95,9 @@ impl ProducerState {
         probe.clock_offset.saturating_sub(queue_time / 2)
     }
 
+    /// Never exceeds the acknowledgement time.
     pub fn get_round_trip(&self) -> Option<Duration> {
-        self.get_distance().or_else(|| self.samples.iter().copied().min())
+        self.samples.iter().copied().chain(self.get_distance()).min()
     }
 
     /// Returns the median acknowledgement time. A single sample may be one of a new connection.
