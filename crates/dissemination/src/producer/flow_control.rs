@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Authority, Batch, Name, Role};
+use hinterland_types::{Authority, Batch, Role};
 
 use super::outcomes::InclusionLimit;
+use super::pool::get_size;
 use super::stream::Relays;
 use super::{Producer, get_authority};
 use crate::context::Context;
@@ -97,7 +98,7 @@ impl Producer {
             if !batches.is_empty() && byte_count + next.batch.encoded_length() > run_bytes {
                 break;
             }
-            if !self.may_extend_backlog(context, next.batch.signer(), backlog_limit)
+            if !self.may_extend_backlog(context, &next.batch, backlog_limit)
                 || self.unmatched.is_ahead(context, next, is_congested)
             {
                 self.queue.pause_signer();
@@ -134,15 +135,20 @@ impl Producer {
         (2 * sizes.sum::<usize>()).max(BACKLOG_BLOCK_COUNT * parameters.base_block_size as usize)
     }
 
-    /// A full backlog holds back neither a stream nor a signer that has less than an equal share of it.
-    fn may_extend_backlog(&self, context: &Context, signer: Name, backlog_limit: usize) -> bool {
+    /// A full backlog holds back neither a stream nor a signer that stays within an equal share of it.
+    /// Thousands of small signers would then take all space that a block frees, so more is reserved for
+    /// the batches that they wait for.
+    fn may_extend_backlog(&self, context: &Context, batch: &Batch, backlog_limit: usize) -> bool {
+        let signer = batch.signer();
         let producer_count = context.chain.count_nodes(Role::Producer);
         let own_size = self.pool.get_producer_size(self.stream.id.producer);
         let signer_share = backlog_limit / 2 / (self.pool.count_signers() + 1);
         let signer_size = self.pool.get_signer_size(signer);
-        let has_space = self.pool.size() < backlog_limit
-            || own_size < backlog_limit / producer_count
-            || (own_size < 2 * backlog_limit && signer_size < signer_share);
+        let is_below = |limit| self.pool.size() < limit || own_size < limit / producer_count;
+        let has_space = is_below(backlog_limit)
+            || (signer_size + get_size(batch) <= signer_share && own_size < 2 * backlog_limit)
+            || (signer_size < signer_share && is_below(backlog_limit * 9 / 8))
+            || (is_below(backlog_limit * 3 / 2) && self.unmatched.is_mostly_matched(batch));
         // Other streams may hold forgeries in the signer's name, so they never stop it entirely.
         let signer_limit = self.get_signer_backlog_limit(context);
         let own_signer_size = self.pool.get_streamed_size(self.stream.id.producer, signer);

@@ -32,6 +32,16 @@ fn get_pool_size(context: &Context) -> usize {
     (context.directory.settings().pending_quota as usize).clamp(MIN_POOL_SIZE, MAX_POOL_SIZE)
 }
 
+/// Returns the number of trades for which each sample of `batch` stands.
+fn get_stride(batch: &Batch) -> usize {
+    batch.trade_count().div_ceil(SAMPLE_SIZE).max(1)
+}
+
+fn iter_samples(batch: &Batch) -> impl ExactSizeIterator<Item = usize> {
+    let stride = get_stride(batch);
+    (stride / 2..batch.trade_count()).step_by(stride)
+}
+
 impl Unmatched {
     /// Returns the part of `capacity` that corresponds to the recent matches of `signer`.
     pub fn get_proportional_share(
@@ -95,6 +105,14 @@ impl Unmatched {
             .all(|sample| sample.is_some_and(|&identity| self.find_signer(identity).is_some()))
     }
 
+    /// Returns whether the streams hold the counterparts of at least about half of the trades of `batch`.
+    pub fn is_mostly_matched(&self, batch: &Batch) -> bool {
+        let identities = &batch.get_digests().identities;
+        let samples = iter_samples(batch);
+        let min_count = samples.len().div_ceil(2).max(1);
+        samples.filter(|&index| self.find_signer(identities[index]).is_some()).count() >= min_count
+    }
+
     /// Estimates what `batch` would add to the surplus of `signer`, less what it would match.
     fn estimate_growth(
         &self,
@@ -106,10 +124,10 @@ impl Unmatched {
         if batch.intent() == Intent::Withdraw {
             return 0;
         }
-        let stride = batch.trade_count().div_ceil(SAMPLE_SIZE).max(1);
+        let stride = get_stride(batch);
         let mut match_count = 0;
         let mut counterparties = Vec::with_capacity(SAMPLE_SIZE);
-        for trade_index in (stride / 2..batch.trade_count()).step_by(stride) {
+        for trade_index in iter_samples(batch) {
             let trade = batch.get_trade(trade_index);
             match self.find_signer(batch.get_digests().identities[trade_index]) {
                 Some(first_signer) => match_count += stride * usize::from(first_signer != signer),

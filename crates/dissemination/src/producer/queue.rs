@@ -165,6 +165,9 @@ impl Queue {
         let Some((_, signer)) = self.turns.first() else { return };
         let batches =
             &mut self.signers.get_mut(signer).expect("a signer with a turn has a queue").batches;
+        if batches.len() == 1 {
+            return;
+        }
         let first_batches =
             batches.iter().take(MAX_PROMOTION_DISTANCE).map(|queued| &*queued.batch);
         let index =
