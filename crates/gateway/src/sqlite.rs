@@ -11,7 +11,7 @@ use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, OpenFlags};
 
 const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
-const CACHE_KIB: i64 = 32 << 10;
+const CACHE_KIB: i64 = 24 << 10;
 
 /// Opens the file at `path` in WAL mode, in which readers do not block the writer. A new file is
 /// private to its owner.

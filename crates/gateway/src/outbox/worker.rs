@@ -18,7 +18,7 @@ use super::transmitter::Transmitter;
 use super::{OutboxCounts, OutboxError, WaitCondition};
 
 /// New confirmations are refused beyond these numbers of submissions. The second bounds the memory.
-const MAX_UNEXECUTED_COUNT: usize = 100_000;
+const MAX_UNEXECUTED_COUNT: usize = 60_000;
 const MAX_OPEN_COUNT: usize = 1_000_000;
 /// Each request reads the submissions of its identity, so this bounds its work.
 const MAX_HISTORY_LENGTH: usize = 1_000;
