@@ -1,13 +1,13 @@
 // Opens the dashboard of a devnet in headless Chromium.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { chromium } from "playwright-core";
 
-import { Devnet } from "./devnet.js";
+import { binary, Devnet } from "./devnet.js";
 
 /** @import {Page} from "playwright-core" */
 /** @import {TestContext} from "node:test" */
@@ -85,9 +85,39 @@ test("the page shows a killed producer, its backup and evidence, from its own no
   await page.locator("#slots > :nth-child(2) [data-alert=true]").waitFor();
   await page.locator("#slots > :nth-child(1) [data-kind=backup]").first().waitFor();
   await page.locator("#evidence", { hasText: /producer-2.*invalid block/ }).waitFor();
-  await findProblem(page, "critical", "proven misbehaviour of producer-2 (invalid block)").waitFor();
+  await findProblem(page, "critical", /proven misbehaviour of producer-2 \(invalid block\) within the last \d min/).waitFor();
   assert.equal(await page.locator("#validators i").count(), 4);
   assert.deepEqual(problems, []);
+});
+
+test("old evidence leaves the problems, and keeps its age in the panel", async () => {
+  const page = await createPage();
+  await page.goto(findNode("validator-0").api_url);
+  await findProblem(page, "critical", "proven misbehaviour").waitFor();
+  await page.route("**/v1/overview*", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.current_slot += (3.2 * 3_600_000) / json.block_interval_ms;
+    await route.fulfill({ json });
+  });
+  await page.locator("#evidence", { hasText: /producer-2.*invalid block.*3 h ago/ }).waitFor();
+  assert.equal(await findProblem(page, "critical", "proven misbehaviour").count(), 0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("a mute and a censoring producer are named, and so is a dead leader without a successor", async (context) => {
+  const { devnet, page } = await openOwnDevnet(context, 4, 3);
+  const load = spawn(binary, ["bench", "--dir", devnet.directory, "--rate", "200", "--duration-s", "120", "--report", `${devnet.directory}/report.json`], { stdio: "ignore" });
+  context.after(() => load.kill("SIGKILL"));
+  for (const [fault, expected] of [["censor", "producer-1 may be censoring"], ["mute", "producer-1 answers, but has missed"]]) {
+    devnet.signalNodes("SIGKILL", "producer-1");
+    devnet.runCommand(`start producer-1 --fault producer-1=${fault}`);
+    await findProblem(page, "warning", `${expected}`).waitFor();
+    assert.equal(await findProblem(page, "warning", /producer-[02]/).count(), 0);
+  }
+  const leader = `${await findFigure(page, "Leader", "term").locator("dd").first().textContent()}`;
+  devnet.signalNodes("SIGKILL", "validator-2", "validator-3", leader);
+  await findProblem(page, "critical", "no quorum").waitFor();
+  await page.locator("#figures > [data-level=critical]", { hasText: `${leader}disconnected` }).waitFor();
 });
 
 test("1,000 validators fit the page, and text from the node stays text", async () => {
@@ -163,8 +193,14 @@ test("killed validators are named within 5 s, and no producer is blamed for the 
   const { devnet, page } = await openOwnDevnet(context, 10, 7);
   devnet.signalNodes("SIGKILL", "validator-7", "validator-8", "validator-9");
   await findProblem(page, "warning", /no margin.*validator-7, validator-8, validator-9/).waitFor(WITHIN_5_S);
+  await page.evaluate(() => {
+    const problems = /** @type {HTMLElement} */ (document.getElementById("problems"));
+    const recordError = () => /no margin: 6 of/.test(problems.textContent ?? "") && problems.setAttribute("data-was-wrong", "");
+    new MutationObserver(recordError).observe(problems, { childList: true, subtree: true });
+  });
   devnet.signalNodes("SIGKILL", "validator-6");
   await findProblem(page, "critical", /no quorum.*validator-6, validator-7/).waitFor(WITHIN_5_S);
+  assert.equal(await page.locator("#problems").getAttribute("data-was-wrong"), null);
   assert.equal(await findFigure(page, "Validators available", "6 / 10").getAttribute("data-level"), "critical");
   assert.deepEqual(await page.locator("#validators [data-kind=unavailable]").allTextContents(), ["6", "7", "8", "9"]);
   await page.locator("#slots [data-kind=empty]").nth(6).waitFor();

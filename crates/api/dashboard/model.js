@@ -13,7 +13,9 @@
  *   epoch: number, producers: number[], validators: number[], quorum_threshold: number,
  *   height: number | null, block_age_ms: number | null, missing_block_count: number,
  *   diagnosis: Diagnosis, blocks: Block[]}} Overview
- * @typedef {{offender: string, kind: string}} Evidence
+ * @typedef {{data: {block: {slot: number}}}} SignedView
+ * @typedef {{offender: string, kind: string, header?: {header: {slot: number}},
+ *   headers?: {header: {slot: number}}[], proposals?: SignedView[], votes?: SignedView[]}} Evidence
  * @typedef {{slot: number, block: Block | undefined, latency: number | undefined}} Column
  * @typedef {{index: number, voteCount: number, lag: number, state: string}} Validator
  */
@@ -23,6 +25,8 @@ export const SLOT_COUNT = 90;
 const GRACE_SLOTS = 3;
 /** No slot of a block this much higher starts before a block is final. */
 const MAX_PIPELINE_DEPTH = 4;
+/** A producer gets a warning after this many bad slots in a row. */
+const BAD_SLOT_COUNT = 3;
 
 /**
  * Returns whether the node's blocks and leader are those of the chain at present.
@@ -104,14 +108,41 @@ export function listValidators({ blocks, validators, diagnosis }) {
 }
 
 /**
- * Returns the kinds of proven misbehaviour of each offender.
+ * Returns the kinds of proven misbehaviour of each offender, and the age of the latest slot that they concern.
  * @param {Evidence[]} evidence
+ * @param {Overview} overview
  */
-export function listOffenders(evidence) {
+export function listOffenders(evidence, { current_slot, block_interval_ms }) {
   return [...new Set(evidence.map(({ offender }) => offender))].map((name) => {
     const records = evidence.filter(({ offender }) => offender === name);
     const kinds = [...new Set(records.map(({ kind }) => kind.replace("_", " ")))].join(", ");
-    return { name, kinds, count: records.length };
+    const slots = records.flatMap(({ header, headers = [], proposals = [], votes = [] }) => [
+      ...[...headers, ...(header ? [header] : [])].map((signed) => signed.header.slot),
+      ...[...proposals, ...votes].map((signed) => signed.data.block.slot),
+    ]);
+    const ageMs = Math.max(0, current_slot - Math.max(...slots)) * block_interval_ms;
+    return { name, kinds, count: records.length, ageMs };
+  });
+}
+
+/**
+ * Describes the producers that send heartbeats and do not do their work. The diagnosis names the others.
+ * @param {Overview} overview
+ */
+export function listProducerWarnings(overview) {
+  const { producers, diagnosis } = overview;
+  const columns = listColumns(overview).filter(({ block }) => block);
+  return producers.flatMap((producer) => {
+    const name = `producer-${producer}`;
+    const turns = columns.filter(({ slot }) => producers[slot % producers.length] === producer).slice(-BAD_SLOT_COUNT);
+    if (findUnavailability(diagnosis, name) || turns.length < BAD_SLOT_COUNT) return [];
+    if (turns.every(({ block }) => block?.producer !== producer)) {
+      return [`${name} answers, but has missed its last ${BAD_SLOT_COUNT} slots`];
+    }
+    const recent = columns.filter(({ slot }) => slot >= (turns[0]?.slot ?? 0));
+    const isOnlyEmptyOne = recent.every(({ block }) => (block?.producer === producer) === (block?.trade_count === 0));
+    const hasOthers = recent.some(({ block }) => block?.producer !== producer);
+    return isOnlyEmptyOne && hasOthers ? [`${name} may be censoring: its last ${BAD_SLOT_COUNT} blocks have no trade, and all others have some`] : [];
   });
 }
 

@@ -10,6 +10,8 @@ const MAX_LAGGING_COUNT = 7;
 const MAX_LABELLED_VALIDATORS = 200;
 const RATE_WINDOW_MS = 5000;
 const MAX_DATA_AGE_MS = 2500;
+/** Older misbehaviour is only in the panel of evidence. */
+const MAX_OFFENCE_AGE_MS = 3_600_000;
 /** The latest block is old after this many block intervals. */
 const OLD_BLOCK_INTERVALS = 4;
 const NOT_FOLLOWING_NOTICE = "this node is not following the chain, so it has no current figures";
@@ -125,10 +127,13 @@ function renderValidators(validators, blockCount, quorum) {
   renderItems(getElement("lagging"), rows.length ? rows : [createLabel("li", note, "", false)]);
 }
 
-/** @param {Evidence[] | undefined} evidence */
-function renderEvidence(evidence) {
-  const offenders = model.listOffenders(evidence ?? []);
-  const rows = offenders.map(({ name, kinds, count }) => createLabel("li", name, `${kinds} (${count})`, true));
+/**
+ * @param {Evidence[] | undefined} evidence
+ * @param {Overview} overview
+ */
+function renderEvidence(evidence, overview) {
+  const offenders = model.listOffenders(evidence ?? [], overview);
+  const rows = offenders.map(({ name, kinds, count, ageMs }) => createLabel("li", name, `${kinds} (${count}), ${formatAge(ageMs)} ago`, true));
   const note = evidence ? "None on this node" : "Not available";
   renderItems(getElement("evidence"), rows.length ? rows : [createLabel("li", note, "", false)]);
 }
@@ -155,6 +160,8 @@ function renderFigures(overview, columns, latencies) {
   const hasAll = count === overview.validators.length;
   const marginLevel = margin === undefined || hasAll || margin > 0 ? "" : margin < 0 ? "critical" : "warning";
   const marginText = margin === undefined ? "unknown here" : margin < 0 ? `${-margin} too few` : `margin ${margin}`;
+  const leaderFault = model.findUnavailability(overview.diagnosis, status.leader);
+  const leaderDetail = leaderFault ? `${leaderFault}, last led term ${status.term}` : `term ${status.term}`;
   /** @type {[string, string, string, string][]} */
   const figures = [
     ["Final height", formatNumber(height ?? undefined), isFollowing || lag > 0 ? `${age}, lag ${lag}` : age, lag > 2 || isOld ? "warning" : ""],
@@ -162,7 +169,7 @@ function renderFigures(overview, columns, latencies) {
     ["Finality, median", `${p50} ms`, `p99 ${p99} ms`, ""],
     ["Slots filled", `${filledCount} / ${columns.length}`, `${backupCount} by a backup`, filledCount < columns.length ? "warning" : ""],
     ["Validators available", `${formatNumber(count)} / ${formatNumber(overview.validators.length)}`, `quorum ${quorum_threshold}, ${marginText}`, marginLevel],
-    ["Leader", isFollowing ? status.leader : formatNumber(undefined), isFollowing ? `term ${status.term}` : "unknown here", ""],
+    ["Leader", isFollowing ? status.leader : formatNumber(undefined), isFollowing ? leaderDetail : "unknown here", isFollowing && leaderFault ? "critical" : ""],
   ];
   if (status.name.startsWith("archive-") || missing_block_count > 0) {
     const level = missing_block_count > 0 ? "warning" : "";
@@ -190,12 +197,17 @@ export function renderSummary(overview, evidence, ageMs) {
   // Writing the same text again would make a screen reader repeat it.
   if (stateElement.textContent !== state) stateElement.textContent = state;
   getElement("data-age").textContent = overview ? `updated ${formatAge(ageMs)} ago` : "";
-  const offences = model.listOffenders(evidence ?? []).map(({ name, kinds }) => `${name} (${kinds})`);
+  const offenders = overview ? model.listOffenders(evidence ?? [], overview) : [];
+  // The age is in whole minutes, so that a screen reader does not repeat the problem every second.
+  const offences = offenders
+    .filter((offender) => offender.ageMs < MAX_OFFENCE_AGE_MS)
+    .map((offender) => `${offender.name} (${offender.kinds}) within the last ${Math.floor(offender.ageMs / 60_000) + 1} min`);
   const staleNotice = `this node does not answer${overview ? ", so everything below is out of date" : ""}`;
   const problems = [
     ...(isStale ? [{ is_critical: true, message: staleNotice }] : []),
     ...(overview?.diagnosis.problems ?? []),
     ...(overview && !model.isFollowingChain(overview) ? [{ is_critical: false, message: NOT_FOLLOWING_NOTICE }] : []),
+    ...(overview ? model.listProducerWarnings(overview) : []).map((message) => ({ is_critical: false, message })),
     ...(offences.length ? [{ is_critical: true, message: `proven misbehaviour of ${offences.join(", ")}` }] : []),
   ].toSorted((first, second) => +second.is_critical - +first.is_critical);
   const items = problems.map(({ is_critical, message }) => ({
@@ -220,5 +232,5 @@ export function renderPanels(overview, evidence) {
   renderSlots(columns, overview);
   renderLatency(columns, latencies, overview.block_interval_ms);
   renderValidators(model.listValidators(overview), overview.blocks.length, overview.quorum_threshold);
-  renderEvidence(evidence);
+  renderEvidence(evidence, overview);
 }

@@ -192,6 +192,8 @@ impl Findings<'_> {
         let is_lost = count < quorum && self.is_stalled();
         let (kind, summary) = match is_lost {
             true => (ProblemKind::QuorumLost, "no quorum"),
+            // Only a stall confirms the reports, so the problem is not critical yet.
+            false if count < quorum => (ProblemKind::NoQuorumMargin, "too few for a quorum"),
             false => (ProblemKind::NoQuorumMargin, "no margin"),
         };
         let message = format!(
