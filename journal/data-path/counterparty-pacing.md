@@ -1,6 +1,6 @@
 # Keeping counterparties at the same pace in an overload
 
-The decision holds, and the *lead* is now the *confirmation surplus* of [flow control](../../docs/data-path.md#flow-control), counted over all streams. The mempool
+**Superseded** by [pacing by matched identities](matching.md). The mempool
 and the shares below are those of release 0.1.0. In a fluid model of the streams, equal shares alone settled 29% to 56% of the capacity. The hardware is that of
 [the earlier work on overload](overload.md).
 
