@@ -8,9 +8,15 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
+    PKCS_ECDSA_P256_SHA256,
 };
 
 use crate::files::{PUBLIC_MODE, SECRET_MODE, create_file};
+
+/// A handshake with the default curve, P-384, takes about ten times as long on both sides.
+fn generate_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
+}
 
 /// A root whose private key is never stored.
 pub(super) struct TestAuthority(CertifiedIssuer<'static, KeyPair>);
@@ -23,7 +29,7 @@ impl TestAuthority {
         parameters.distinguished_name.push(DnType::CommonName, name);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let issuer = CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?;
+        let issuer = CertifiedIssuer::self_signed(parameters, generate_key()?)?;
         let file = File::options().create(true).append(true).mode(PUBLIC_MODE).open(root_file);
         file.and_then(|mut file| file.write_all(issuer.pem().as_bytes()))
             .with_context(|| format!("cannot write {}", root_file.display()))?;
@@ -37,7 +43,7 @@ impl TestAuthority {
         certificate_file: &Path,
         key_file: &Path,
     ) -> Result<()> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let mut parameters = CertificateParams::new([address.to_owned()])?;
         // Strict verifiers, such as that of Python 3.13, require this and the root's `key_usages`.
         parameters.use_authority_key_identifier_extension = true;
