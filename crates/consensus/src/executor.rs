@@ -25,6 +25,8 @@ pub enum Task {
     Apply {
         synced: Arc<SyncedBlock>,
         held_block: Option<Arc<Block>>,
+        /// See [`Task::is_background`].
+        is_background: bool,
     },
     Build {
         template: BlockTemplate,
@@ -40,15 +42,21 @@ pub enum Task {
 }
 
 impl Task {
-    /// Returns whether the task executes batches that may never be final. The driver runs it on a
+    /// Returns whether the task executes batches that may never be final, or is a background task. The driver runs it on a
     /// [fork](Executor::fork), beside the later tasks, so that no fallback block waits for it.
     pub fn is_concurrent(&self) -> bool {
         match self {
             Self::Replay(block) => !block.batches().is_empty(),
             Self::Build { candidates, .. } => !candidates.is_empty(),
             Self::ExecuteDraft(_) => true,
-            _ => false,
+            _ => self.is_background(),
         }
+    }
+
+    /// Returns whether the chain advances without the task. It then takes one thread at low priority, so
+    /// that a node which catches up leaves a shared machine to the nodes that vote.
+    pub fn is_background(&self) -> bool {
+        matches!(self, Self::Apply { is_background: true, .. })
     }
 }
 
@@ -182,6 +190,9 @@ impl Executor {
     }
 
     pub fn run_task(&mut self, task: Task) -> Option<TaskOutput> {
+        if task.is_background() {
+            self.ledger.set_min_parallel_size(usize::MAX);
+        }
         let report = match task {
             Task::Replay(block) => {
                 let has_taken_draft = self.ledger.has_executed_draft(&block);
@@ -193,7 +204,7 @@ impl Executor {
                 let result = self.ledger.execute_draft(&draft).map(Box::new);
                 ExecutionReport::DraftExecuted { draft, result }
             }
-            Task::Apply { synced, held_block } => match synced.decode(held_block) {
+            Task::Apply { synced, held_block, .. } => match synced.decode(held_block) {
                 Ok(FinalizedBlock { block, results, .. }) => {
                     let result = self.ledger.apply_block(&block, results);
                     ExecutionReport::Applied { block, result }

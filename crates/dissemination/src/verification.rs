@@ -8,9 +8,9 @@ use std::time::Duration;
 use hinterland_types::clock::Instant;
 use hinterland_types::{Batch, Chain, Directory, ProducerIndex, Role};
 
-use crate::ChunkId;
 use crate::context::{Context, Output};
 use crate::store::ChunkStore;
+use crate::{ChunkId, Lag};
 
 /// A task takes no further run beyond this many batches, which is about 5 ms of work.
 const MAX_TASK_BATCHES: usize = 256;
@@ -72,10 +72,12 @@ impl Verifier {
     }
 
     /// Queues the run that ends with the chunk `id`. Only a producer spends time on a suspect's
-    /// batches, because it has to tell which of them its block may include.
+    /// batches, because it has to tell which of them its block may include. A lagging node
+    /// verifies nothing, because it will apply the write sets.
     pub fn push_run(&mut self, context: &Context, id: ChunkId) {
         let is_producer = context.node.role == Role::Producer;
-        if !is_producer && self.is_suspect(context.now(), id.stream.producer) {
+        let is_lagging = context.lags.own_lag != Lag::None;
+        if !is_producer && (is_lagging || self.is_suspect(context.now(), id.stream.producer)) {
             return;
         }
         if self.queue.is_empty() {

@@ -59,6 +59,8 @@ pub(crate) struct Execution {
 struct Worker {
     tasks: mpsc::Sender<(Executor, Task)>,
     is_busy: Arc<AtomicBool>,
+    /// A thread cannot regain its priority, so it runs only background tasks or none.
+    is_background: bool,
 }
 
 impl Execution {
@@ -126,13 +128,21 @@ impl Execution {
         workers: &mut Vec<Worker>,
         task: Task,
     ) -> Result<(), NodeError> {
-        let is_acquired = |worker: &Worker| !worker.is_busy.swap(true, Ordering::Relaxed);
+        let is_background = task.is_background();
+        let is_acquired = |worker: &Worker| {
+            worker.is_background == is_background && !worker.is_busy.swap(true, Ordering::Relaxed)
+        };
         let index = workers.iter().position(is_acquired).unwrap_or(workers.len());
         if index == workers.len() {
             let (tasks, receiver) = mpsc::channel();
             let is_busy = Arc::new(AtomicBool::new(true));
-            workers.push(Worker { tasks, is_busy: is_busy.clone() });
-            spawn_thread(scope, "executor-worker", move || self.run_worker(receiver, &is_busy))?;
+            workers.push(Worker { tasks, is_busy: is_busy.clone(), is_background });
+            spawn_thread(scope, "executor-worker", move || {
+                if is_background {
+                    lower_thread_priority();
+                }
+                self.run_worker(receiver, &is_busy)
+            })?;
         }
         let fork = self.lock_executor().fork();
         workers[index].tasks.send((fork, task)).expect("a worker outlives its sender");

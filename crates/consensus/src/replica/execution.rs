@@ -268,7 +268,9 @@ impl Replica {
             if !self.tree.is_invalid(block) {
                 self.applying = Some((sender, synced.proof.clone()));
                 let held_block = self.tree.find_block(block).cloned();
-                context.emit(Action::Execute(Task::Apply { synced, held_block }));
+                let is_background = synced.proof.header().confirmation_count > 0
+                    && !context.is_due(self.progress_at() + context.timing.progress_poll_age);
+                context.emit(Action::Execute(Task::Apply { synced, held_block, is_background }));
             }
         }
     }

@@ -113,6 +113,11 @@ impl Replica {
             Branch::Complete(branch) if branch.len() > MAX_PROOF_HEADERS => {
                 Some(final_block.height)
             }
+            // A write set costs less than a replay, and can be applied in the background. The latest
+            // blocks may still be on their way through the data path.
+            _ if !is_replay_slow && self.is_lagging(context.chain, context.timing) => {
+                Some(Height(final_block.height.0 - MAX_FETCHED_LAG))
+            }
             Branch::Complete(branch) => {
                 let oldest_start = context.chain.get_slot_start(branch.last()?.block.header().slot);
                 let is_lagging =

@@ -19,6 +19,8 @@ pub const MAX_WINDOW_BLOCKS: u64 = 512;
 const WINDOW_BYTES: u64 = 64 * 1024 * 1024;
 /// The size of a request for several blocks.
 const TARGET_RESPONSE_BYTES: u64 = 128 * 1024;
+/// An outcome takes about one byte, and its confirmation 25.
+const BLOCK_TO_WRITE_SET_RATIO: u64 = 16;
 
 struct BufferedBlock {
     sender: NodeId,
@@ -164,7 +166,8 @@ impl BlockWindow {
                     kind,
                 },
                 source: Source::Any,
-                expected_bytes: block_bytes * max_count,
+                expected_bytes: block_bytes * max_count
+                    / if are_all_held { BLOCK_TO_WRITE_SET_RATIO } else { 1 },
             });
             first = heights.end().next();
         }
