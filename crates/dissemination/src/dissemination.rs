@@ -389,11 +389,14 @@ impl Dissemination {
     fn request_missing_items(&mut self) {
         let Self { context, fetcher, .. } = self;
         fetcher.begin_pass();
-        if context.lags.own_lag == Lag::Long {
+        let own_lag = context.lags.own_lag;
+        if own_lag == Lag::Long {
             return fetcher.end_pass(context.now());
         }
         self.assembler.request_missing_items(context, fetcher);
-        for (&id, stream) in &self.store.streams {
+        // The earlier chunks belong to the blocks that a lagging node fetches whole.
+        let streams = self.store.streams.iter().filter(|_| own_lag == Lag::None);
+        for (&id, stream) in streams {
             let first_index = stream.get_resume_index();
             if first_index >= stream.known_count {
                 continue;

@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::context::Context;
 use crate::reordering::ReorderingEstimator;
-use crate::{DataMessage, Item};
+use crate::{DataMessage, Item, Lag};
 
 /// The wait after the first refusal. It doubles with each of the next five.
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
@@ -27,6 +27,8 @@ const MAX_FAN_OUT: usize = 8;
 /// A pass is followed by a pause of 1 ms per this many items. That is about 100 times their processor
 /// time, so a node that lags does not lag further by listing what it lacks.
 const ITEMS_PER_PAUSE_MS: u64 = 25;
+/// What an answer may wait behind the final blocks that fill the link of a lagging node.
+const CATCH_UP_QUEUE_DELAY: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 struct Request {
@@ -178,7 +180,9 @@ impl Fetcher {
         let now = context.now();
         let mut pending_count = 0;
         let mut requests = std::mem::take(&mut self.requests);
-        for item in items {
+        // Catching up supplies a whole block in a third of the bytes of its batches.
+        let is_lagging = context.lags.own_lag != Lag::None;
+        for item in items.into_iter().filter(|item| !is_lagging || matches!(item, Item::Chunk(_))) {
             let request = requests.entry(item.clone());
             let request =
                 request.or_insert_with(|| Request { missing_since: now, ..Request::default() });
@@ -263,7 +267,10 @@ impl Fetcher {
         let round_trip =
             if peers.iter().all(is_near) { network_delay / 2 } else { network_delay * 5 / 2 };
         // An answer bypasses the queue of relayed chunks, and only shares the link with it.
-        let queue_delay = self.reordering.get_repair_delay() / 4;
+        let queue_delay = match context.lags.own_lag {
+            Lag::None => self.reordering.get_repair_delay() / 4,
+            Lag::Short | Lag::Long => CATCH_UP_QUEUE_DELAY,
+        };
         let factor = 1 + (request.attempt_count / 4).min(3);
         request.due_at = now + (round_trip + transfer_time + queue_delay) * factor;
         request.pending_peers.clone_from(&peers);

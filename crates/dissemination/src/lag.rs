@@ -13,12 +13,12 @@ use hinterland_types::clock::Instant;
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 const NOTICE_LIFETIME: Duration = Duration::from_millis(1_500);
 
-/// How far a node is behind the chain.
+/// How far a node is behind a chain that advances without it.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Lag {
     #[default]
     None,
-    /// The node keeps the new blocks. It relays only if it has to, because its link and its processor are busy.
+    /// The node keeps the new blocks, and repairs only their chunks. It relays only if it has to, because its link and its processor are busy.
     Short,
     /// The node gets no streams, because it could not keep their blocks until it needs them.
     Long,

@@ -268,8 +268,7 @@ impl Replica {
             if !self.tree.is_invalid(block) {
                 self.applying = Some((sender, synced.proof.clone()));
                 let held_block = self.tree.find_block(block).cloned();
-                let is_background = synced.proof.header().confirmation_count > 0
-                    && !context.is_due(self.progress_at() + context.timing.progress_poll_age);
+                let is_background = self.is_chain_advancing(context);
                 context.emit(Action::Execute(Task::Apply { synced, held_block, is_background }));
             }
         }

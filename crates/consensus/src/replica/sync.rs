@@ -66,6 +66,16 @@ impl Replica {
         }
     }
 
+    /// Returns whether a block has become final in the last second. Otherwise the quorum may need this node.
+    pub(super) fn is_chain_advancing(&self, context: &mut Context) -> bool {
+        !context.poll_deadline(self.progress_at() + context.timing.progress_poll_age)
+    }
+
+    /// Returns whether the node lags, and the chain advances without it.
+    fn is_left_behind(&self, context: &mut Context) -> bool {
+        self.is_lagging(context.chain, context.timing) && self.is_chain_advancing(context)
+    }
+
     /// Tells the data path how far the node is behind. A node that can lead keeps the streams, because
     /// a producer's pool consists of them, and a leader watches for late blocks.
     pub(super) fn report_lag(&self, context: &mut Context) {
@@ -75,7 +85,8 @@ impl Replica {
         let divisor = if context.data.lag() == Lag::Long { 2 } else { 1 };
         let is_long = final_height.0
             > finalized.height.0 + MIN_STREAMED_BLOCKS.max(block_count as u64) / divisor;
-        context.data.set_lag(match self.is_lagging(context.chain, context.timing) {
+        let is_left_behind = self.is_left_behind(context);
+        context.data.set_lag(match is_left_behind {
             true if is_long && !context.node.role.can_lead() => Lag::Long,
             true => Lag::Short,
             false => Lag::None,
@@ -115,7 +126,7 @@ impl Replica {
             }
             // A write set costs less than a replay, and can be applied in the background. The latest
             // blocks may still be on their way through the data path.
-            _ if !is_replay_slow && self.is_lagging(context.chain, context.timing) => {
+            _ if !is_replay_slow && self.is_left_behind(context) => {
                 Some(Height(final_block.height.0 - MAX_FETCHED_LAG))
             }
             Branch::Complete(branch) => {

@@ -132,3 +132,22 @@ fn validator_votes_for_no_block_more_than_two_above_its_final_height() {
     let heights = list_votes(&validator).into_iter().map(|(_, block)| block.height.0);
     assert_eq!(Vec::from_iter(heights), [1, 2]);
 }
+
+#[test]
+fn fetched_block_is_applied_in_the_background_only_while_the_chain_advances() {
+    for (stall_ms, expected) in [(0, true), (1_100, false)] {
+        let chain = build_chain(5, 1);
+        let mut validator = TestNode::start_recovered(VALIDATOR);
+        let progress = create_progress(chain[4].proof.certificate.clone());
+        validator.deliver_message(LEADER, Message::Progress(progress.into()));
+        validator.advance_time_ms(stall_ms);
+        let (sender, _) = validator.take_sync_requests().pop().unwrap();
+        let message = Message::FinalizedBlocks(pack_blocks(&chain[..1]));
+        let actions = validator.list_actions(Event::MessageReceived { sender, message });
+        let is_background = actions.iter().find_map(|action| match action {
+            Action::Execute(task @ Task::Apply { .. }) => Some(task.is_background()),
+            _ => None,
+        });
+        assert_eq!(is_background, Some(expected), "stall_ms is {stall_ms}");
+    }
+}

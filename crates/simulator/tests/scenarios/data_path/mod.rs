@@ -31,6 +31,7 @@ mod client_core;
 mod clients;
 mod congestion;
 mod floods;
+mod peak_failures;
 mod relays;
 mod restarts;
 mod support;
