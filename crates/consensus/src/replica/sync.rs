@@ -14,7 +14,7 @@ use super::block_tree::Branch;
 use super::catch_up::{Position, SnapshotState, sample_peers};
 use crate::context::{Context, PeerError};
 use crate::snapshot::MAX_PROOF_HEADERS;
-use crate::{ImportResult, Message, SnapshotRequest, SyncedBlock};
+use crate::{ImportResult, Message, SnapshotRequest, SyncProgress, SyncedBlock};
 
 /// A slow node whose final blocks await replay for this much slot time applies write sets instead.
 const MAX_REPLAY_LAG: Duration = Duration::from_secs(1);
@@ -39,6 +39,12 @@ impl Replica {
 
     pub fn handle_sync_message(&mut self, context: &mut Context, sender: NodeId, message: Message) {
         let position = self.get_position();
+        // The quorum may be waiting for this node, which then cannot wait for a busy peer.
+        if matches!(message, Message::SyncProgress(_, SyncProgress::Busy))
+            && !self.is_chain_advancing(context)
+        {
+            self.catch_up.suspect_peer(context, sender);
+        }
         self.catch_up.handle_message(context, &position, &self.directory, sender, message);
     }
 

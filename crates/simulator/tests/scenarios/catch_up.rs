@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use hinterland_consensus::{SYNC_RESPONSE_CONFIRMATIONS, SyncItem, SyncStatus};
+use hinterland_consensus::{SYNC_RESPONSE_CONFIRMATIONS, SyncItem, SyncProgress, SyncStatus};
 use hinterland_dissemination::RelayDuty;
 
 use crate::support::*;
@@ -372,5 +372,41 @@ fn lagging_validator_relays_nothing_and_leaves_the_streams_while_it_is_far_behin
     cluster.run_for_ms(5_000)?;
     assert!(ingress.borrow().relay_duty_count > 0);
     assert_slots_filled(&cluster, &[]);
+    Ok(())
+}
+
+/// The only near peer of `validator-3` answers every request with `Busy`.
+#[test]
+fn validator_that_the_quorum_needs_does_not_wait_for_a_busy_peer() -> TestResult {
+    let (laggard, busy_peer) = (validator(3), producer(3));
+    let config =
+        ClusterConfig { region_count: 4, scripted_nodes: vec![busy_peer], ..create_config(4) };
+    let mut cluster = start_cluster(config)?;
+    cluster.kill_process(laggard);
+    cluster.run_for_ms(5_000)?;
+    cluster.kill_process(validator(0));
+    cluster.run_for_ms(2_000)?;
+    let requested_item = Rc::new(RefCell::new(None));
+    let shared_item = requested_item.clone();
+    cluster.set_interceptor(move |Envelope { recipient, message, .. }| match *message {
+        Message::SyncRequest { first_height, max_count, kind } if recipient == busy_peer => {
+            shared_item.replace(Some(SyncItem::Blocks { first_height, max_count, kind }));
+            None
+        }
+        _ => Some(Duration::ZERO),
+    });
+    cluster.restore_process(laggard);
+    let deadline = cluster.now() + SECOND * 3 / 2;
+    while get_lag(&cluster, laggard) > 0 {
+        assert!(cluster.now() < deadline, "the lag is {}", get_lag(&cluster, laggard));
+        if let Some(item) = requested_item.take() {
+            cluster.inject_message(
+                busy_peer,
+                laggard,
+                Message::SyncProgress(item, SyncProgress::Busy),
+            );
+        }
+        cluster.run_for_ms(10)?;
+    }
     Ok(())
 }

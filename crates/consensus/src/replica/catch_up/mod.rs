@@ -269,6 +269,11 @@ impl CatchUp {
         self.downloader.suspect_peer(context, sender);
     }
 
+    /// Makes the node prefer every other source to `peer`, until that answers a request.
+    pub fn suspect_peer(&mut self, context: &Context, peer: NodeId) {
+        self.downloader.suspect_peer(context, peer);
+    }
+
     /// Returns the greatest height that the node is fetching.
     pub fn last_height(&self) -> Option<Height> {
         self.window.last_height

@@ -2,14 +2,15 @@
 
 use super::support::*;
 
-const TRADES_PER_S: u32 = 6_000;
-/// The streams of `TRADES_PER_S` take about 2 Mbit/s.
-const LINK_MBIT_PER_S: u32 = 15;
-
-fn start_loaded_cluster(size: Size) -> Result<Cluster, Violation> {
+/// The streams of 3,000 trades/s take about 1 Mbit/s.
+fn start_loaded_cluster(
+    size: Size,
+    trades_per_s: u32,
+    mbit_per_s: u32,
+) -> Result<Cluster, Violation> {
     let config = ClusterConfig { compresses_runs: true, ..size.create_config() };
-    let mut cluster = size.start_cluster(config, LINK_MBIT_PER_S)?;
-    let market = Market::new(0..PARTICIPANT_COUNT, TRADES_PER_S);
+    let mut cluster = size.start_cluster(config, mbit_per_s)?;
+    let market = Market::new(0..PARTICIPANT_COUNT, trades_per_s);
     cluster.add_market(Market { trade_id_length: 20, ..market });
     cluster.run_for_ms(3_000)?;
     Ok(cluster)
@@ -35,7 +36,7 @@ test_at_both_sizes!(f_validators_return_without_slowing_the_others, TWO_REGIONS,
 
 /// Every second one has lost its disk.
 fn f_validators_return_without_slowing_the_others(size: Size) -> TestResult {
-    let mut cluster = start_loaded_cluster(size)?;
+    let mut cluster = start_loaded_cluster(size, 6_000, 15)?;
     let start = cluster.now();
     let nodes = list_nodes(0..0, 0..0, 0..size.get_fault_threshold());
     nodes.iter().for_each(|&node| cluster.kill_process(node));
@@ -51,7 +52,7 @@ fn f_validators_return_without_slowing_the_others(size: Size) -> TestResult {
 test_at_both_sizes!(isolated_region_catches_up_within_20_s, FOUR_REGIONS, long_full_size);
 
 fn isolated_region_catches_up_within_20_s(size: Size) -> TestResult {
-    let mut cluster = start_loaded_cluster(size)?;
+    let mut cluster = start_loaded_cluster(size, 3_000, 5)?;
     let mut nodes = size.list_all_nodes();
     nodes.retain(|node| node.index % size.region_count == 0);
     let side = nodes.iter().map(|&node| node.into()).collect();
@@ -69,7 +70,7 @@ test_at_both_sizes!(restart_of_all_nodes_in_turn_costs_no_slot, TWO_REGIONS, lon
 
 /// A quarter of the validators restart at a time, and the other nodes one by one.
 fn restart_of_all_nodes_in_turn_costs_no_slot(size: Size) -> TestResult {
-    let mut cluster = start_loaded_cluster(size)?;
+    let mut cluster = start_loaded_cluster(size, 3_000, 5)?;
     let (start, validators) = (cluster.now(), size.list_validators());
     let coordinators = list_nodes(0..3, 0..7, 0..0);
     for nodes in validators.chunks(validators.len() / 4).chain(coordinators.chunks(1)) {
