@@ -14,10 +14,7 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
   Sibling blocks still repeat the [merge of the pending index](../protocol/late-blocks.md#with-the-cpu-as-the-limit).
 - **A large `network_delay_ms`.** It declares that an honest leader may be silent for that long. Shorter timeouts would replace every leader on the network for which the value is meant.
 - **Clocks that are set back.** Timestamps decide gate closures, so they must rise and must not be in the future. Empty blocks ahead of the clocks would meet the 5 s, and make trades wait even longer.
-- **Seven producers of 450 ms.** Each block needs its parent, so a block takes 450 ms, one delay, a build and a replay. Beyond 500 ms the chain must skip slots or fall ever further behind.
-  At 3,000 trades/s it skipped none of 240 at a delay of 30 or 40 ms, three at 45 ms and six at 48 ms.
-  `producers-slow` with 25 validators on the `ordinary` network and six cores fell behind by 25 ms per slot, and skipped three, early because its start had left it 1.4 s behind.
-- **One slow standby at long delays.** Each block needs its parent's certificate, which takes that standby 450 ms and a round trip. Beyond 500 ms it must skip slots too. Its first block takes 450 ms and two such
+- **One slow standby at long delays.** Each block needs its parent's certificate, which takes that standby 450 ms and a round trip. Beyond 500 ms it must skip slots. Its first block takes 450 ms and two such
   certificates, which exceeds the stall timeout. [It now keeps its term](leaders-time-out-in-turn.md#each-of-their-terms-still-took-a-round-trip) afterwards, and at 50 ms skips 3 of every 29 slots.
 
 ## A fix needs another agreement protocol
@@ -40,5 +37,8 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
 - **The same under Byzantine standbys.** Seed 14046959 has six Byzantine producers, one of 344 ms, and 30,000 trades, which have all settled 42 s after the last disruption. Replay is not the limit: the blocks of the last 15 s
   are almost empty. Complaints start the terms of Byzantine standbys, and two stalls of 3.5 s follow. Batches expire meanwhile, and clients then offer each new one to the faulty producers in turn, for 2 s each.
   Sending every batch to all producers would multiply the load. The seed depends on the exact trace, so the expected failure is scripted: `backlog_settles_within_5_s_although_six_producers_drop…` takes 14 s.
-- **A leader that is catching up, with a mute primary.** It can assign slots, also around a dead producer, but names a backup's block only after it has replayed it. The slot gets a fallback block.
-  It could stop its heartbeats, but a leader that lags under load would then change the term as well. `backup_fills_the_slot_of_a_mute_primary_while_the_leader_catches_up` is expected to fail.
+
+## Fixed since
+
+Seven producers of 450 ms were listed above as a case that no protocol of this design can meet, because each block needs its parent. It needs only the parent's draft.
+That case, and a mute primary under a leader that is catching up, are [fixed](../protocol/slow-rotation.md).

@@ -125,15 +125,17 @@ impl Replica {
         let final_block = self.certificates.final_block();
         let finalized = self.tree.finalized();
         let is_replay_slow = self.catch_up.is_replay_slow();
+        let previous = self.catch_up.last_height().filter(|&last| last > finalized.height);
         match self.tree.get_branch(final_block) {
             // Nodes and clients would refuse the proofs that this node could form.
             Branch::Complete(branch) if branch.len() > MAX_PROOF_HEADERS => {
                 Some(final_block.height)
             }
             // A write set costs less than a replay, and can be applied in the background. The latest
-            // blocks may still be on their way through the data path.
+            // blocks since the first request may still be on their way through the data path.
             _ if !is_replay_slow && self.is_left_behind(context) => {
-                Some(Height(final_block.height.0 - MAX_FETCHED_LAG))
+                let delivered = Height(final_block.height.0 - MAX_FETCHED_LAG);
+                Some(previous.map_or(final_block.height, |previous| previous.max(delivered)))
             }
             Branch::Complete(branch) => {
                 let oldest_start = context.chain.get_slot_start(branch.last()?.block.header().slot);
@@ -152,7 +154,6 @@ impl Replica {
             // It replays the blocks above the missing one, which the data path has delivered.
             Branch::Missing((height, _)) if !is_replay_slow => {
                 let is_recent = height.0 + MAX_FETCHED_LAG > final_block.height.0;
-                let previous = self.catch_up.last_height().filter(|&last| last > finalized.height);
                 Some(previous.filter(|_| is_recent).map_or(height, |previous| previous.min(height)))
             }
             Branch::Missing(_) | Branch::Abandoned => Some(final_block.height),
