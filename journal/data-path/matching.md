@@ -59,7 +59,8 @@ On six cores of a busy 32-vCPU machine, four validators shared one core, with th
 Selection by readiness was measured once, with two cores for the validators. It lowered the replay thread's time from 1.17 to 0.70 times that of the protocol and verification threads. Page faults
 disturbed the first of those runs, so its goodput of 48,800 against 83,000 trades/s overstates the gain. The turns of the streams in a large block were not measured alone.
 
-RESULTS
+With all changes, two producers and the validators on one core, 40,000 trades/s all settled at a p99 of 1.65 s. Offered 55,000 and 200,000, the chain settled 39,900 and 40,500 per second.
+At 30,000 trades/s, two validators were paused for 4 s. The backlog then drained at 47,000 trades/s, and the p99 was under 1.5 s for the trades from 8 s after the pause. These are single runs.
 
 ## Wrong guesses
 
