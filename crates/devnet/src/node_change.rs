@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_node::NodeConfig;
@@ -14,6 +15,10 @@ use crate::Devnet;
 use crate::create::{Listeners, init_node};
 use crate::devnet::Descriptor;
 use crate::ports::reserve_addresses;
+use crate::process::wait_for_exit;
+
+/// How long a process may keep its files after SIGKILL.
+const KILL_TIME: Duration = Duration::from_millis(250);
 
 impl Devnet {
     /// Creates and starts a node, which waits until a change adds it.
@@ -47,6 +52,12 @@ impl Devnet {
             create_json(&path, &NodeKeys::generate(node.role), SECRET_MODE)?;
         }
         self.create_update(node, &path)
+    }
+
+    /// Returns those of `nodes` that do not run, or that were just killed. A change cannot wait for them.
+    pub fn list_stopped_nodes(&self, nodes: &[NodeId]) -> Result<Vec<NodeId>> {
+        let running_nodes = wait_for_exit(&self.layout, nodes, KILL_TIME)?;
+        Ok(nodes.iter().filter(|node| !running_nodes.contains(node)).copied().collect())
     }
 
     fn create_update(&self, node: NodeId, secret_file: &Path) -> Result<NodeUpdate> {

@@ -100,7 +100,10 @@ impl SharedHandle {
     pub fn set_readiness(&self, readiness: NodeReadiness) {
         let reason = readiness.unready_reason.clone();
         let previous = std::mem::replace(&mut *self.lock_readiness(), readiness);
-        if reason.is_some() && reason != previous.unready_reason {
+        if reason.is_some()
+            && previous.pending_change.is_some()
+            && reason != previous.unready_reason
+        {
             tracing::info!(reason, "the node is not ready for the pending change");
         }
     }

@@ -36,12 +36,12 @@ pub fn run(Args { dir, additions, removals, rekeyings, mut absent_nodes }: Args)
     for node in additions {
         updates.push(devnet.prepare_addition(&executable, node)?);
     }
-    for node in rekeyings {
+    for &node in &rekeyings {
         updates.push(devnet.prepare_rekeying(node)?);
-        if !absent_nodes.contains(&node) && !devnet.is_running(node)? {
-            absent_nodes.push(node);
-        }
     }
+    absent_nodes.extend(devnet.list_stopped_nodes(&rekeyings)?);
+    absent_nodes.sort_unstable();
+    absent_nodes.dedup();
     let chain = devnet.chain();
     let reader =
         ChainReader::new(chain.clone(), Credentials::Anonymous, &ClientOptions::default())?;

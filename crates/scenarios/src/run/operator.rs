@@ -63,7 +63,10 @@ impl Operator {
         for &node in rekeyings {
             updates.push(devnet.prepare_rekeying(node)?);
         }
-        let change = NodeChange::new(self.epoch, removals.to_vec(), updates);
+        let change = NodeChange {
+            absent_nodes: devnet.list_stopped_nodes(rekeyings)?,
+            ..NodeChange::new(self.epoch, removals.to_vec(), updates)
+        };
         self.apply_action(devnet, AdminAction::ChangeNodes(change))?;
         wait_for_activation(devnet, self.epoch)?;
         self.epoch = self.epoch.next();

@@ -228,7 +228,11 @@ fn check_faulty_peer(seed: u64, node: NodeId) -> Result<(), Violation> {
         assert_eq!(attack.flood_nodes(FaultyPeer::create_verifiable_message), Ok(()));
     });
     let missing_tags = attack.frames.list_missing_tags();
-    assert_eq!(missing_tags.len(), 1, "only EpochProof may have no frame: {missing_tags:?}");
+    assert_eq!(
+        missing_tags.len(),
+        2,
+        "only EpochProof and Readiness may have no frame: {missing_tags:?}"
+    );
     let is_penalty =
         |line: &&str| line.contains("ignoring a peer") && line.contains(&format!("peer={node}"));
     assert_eq!(warnings.lines().find(is_penalty), None);
@@ -245,6 +249,10 @@ fn check_faulty_peer(seed: u64, node: NodeId) -> Result<(), Violation> {
         assert_eq!(result, Ok(()));
     });
     assert!(warnings.lines().any(|line| is_penalty(&line)), "no recipient has ignored {node}");
+    // The release stays pending, so the producers collect readiness signatures.
+    attack.cluster.set_releases_staged(NodeId::new(Role::Validator, 3), false);
+    attack.cluster.submit_release(hinterland_types::Epoch(0), &[]);
+    attack.send_messages(200, interval, FaultyPeer::create_arbitrary_message)?;
     attack.cluster.change_nodes(&[], &[NodeId::new(Role::Validator, 3)])?;
     attack.send_messages(200, interval, FaultyPeer::create_arbitrary_message)?;
     assert_eq!(attack.frames.list_missing_tags(), Vec::<Vec<u8>>::new());

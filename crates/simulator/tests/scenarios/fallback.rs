@@ -260,8 +260,8 @@ fn standbys_of_a_healthy_chain_forward_no_finality_proof() -> TestResult {
 #[test]
 fn nodes_answer_reads_in_a_stall_that_starts_with_an_epoch() -> TestResult {
     let mut cluster = start_cluster(create_config(7))?;
+    cluster.change_nodes(&[validator(6)], &[])?;
     (0..2).for_each(|index| cluster.kill_process(validator(index)));
-    cluster.submit_node_change(Epoch(0), &[validator(6)], &[]);
     cluster.run_for_ms(8_000)?;
     assert_eq!(cluster.get_current_epoch().epoch(), Epoch(1));
     for node in list_nodes(0..3, 0..7, 2..6) {

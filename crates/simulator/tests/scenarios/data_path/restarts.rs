@@ -107,12 +107,19 @@ test_at_both_sizes!(epoch_change_loses_no_batch_of_a_remaining_producer, TWO_REG
 
 fn epoch_change_loses_no_batch_of_a_remaining_producer(size: Size) -> TestResult {
     let mut cluster = size.start_cluster(size.create_config(), 100)?;
-    run_into_next_slot(&mut cluster, 100)?;
+    let (removals, updates) = ([producer(6), validator(0)], [producer(1), validator(1)]);
+    let height = cluster.get_final_height().0 as usize;
+    cluster.submit_node_change(hinterland_types::Epoch(0), &removals, &updates);
+    // The batches arrive once the change is pending, and so just before its activation.
+    let is_pending = |cluster: &Cluster| {
+        let blocks = cluster.final_blocks()[height..].iter();
+        blocks.flat_map(|entry| entry.block.batches()).any(|batch| batch.transaction().is_some())
+    };
+    assert!(cluster.run_until(Duration::from_secs(5), is_pending)?);
     let batches: Vec<_> = (0..24).map(|signer| create_batch(&cluster, signer, "a", 900)).collect();
     for (batch, index) in batches.iter().zip((0..6).cycle()) {
         cluster.submit_batch(ProducerIndex(index), batch.clone());
     }
-    cluster.change_nodes(&[producer(6), validator(0)], &[producer(1), validator(1)])?;
     cluster.run_for_ms(6_000)?;
     let counts: Vec<_> = batches.iter().map(|batch| count_executions(&cluster, batch)).collect();
     assert_eq!(counts, [1; 24]);
