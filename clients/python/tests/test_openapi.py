@@ -1,5 +1,6 @@
 """`/openapi.json` is valid, and clients that are generated from it settle a trade."""
 
+import functools
 import importlib
 import importlib.resources
 import json
@@ -11,7 +12,7 @@ import httpx
 import openapi_spec_validator
 import pytest
 
-from devnet import create_trade
+from devnet import BINARY, create_trade
 from hinterland import verify_receipt
 from hinterland.signing import pack_trades
 
@@ -66,21 +67,45 @@ def test_generated_client_settles_a_trade(devnet, url, tmp_path, monkeypatch):
     assert isinstance(outcomes[1], models.DuplicateOutcome)
 
 
-@pytest.mark.java
-def test_generated_java_client_settles_a_trade(devnet, url, tmp_path):
+def compile_java_program(directory, class_name):
+    """Compiles the class with a client for `openapi.json` in `directory`, and returns the function that runs it."""
+
     def run_tool(*command):
-        return subprocess.run(command, cwd=tmp_path, check=True, stdout=subprocess.PIPE, text=True).stdout
+        return subprocess.run(command, cwd=directory, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     jar = str(importlib.resources.files("openapi_generator_cli") / "openapi-generator.jar")
     arguments = "generate -i openapi.json -g java --library native -p openApiNullable=false -o generated"
     run_tool("java", "-jar", jar, *arguments.split())
-    (tmp_path / "Generated.java").write_text(GENERATED_ANNOTATION)
-    sources = [Path(__file__).with_name("SettleTrade.java"), *tmp_path.glob("generated/src/main/**/*.java")]
+    (directory / "Generated.java").write_text(GENERATED_ANNOTATION)
+    sources = [Path(__file__).with_name(f"{class_name}.java"), *directory.glob("generated/src/main/**/*.java")]
     run_tool("javac", "-proc:none", "-cp", jar, "-d", "classes", "Generated.java", *sources)
+    return functools.partial(run_tool, "java", "-cp", f"classes:{jar}", class_name)
 
+
+@pytest.mark.java
+def test_generated_java_client_settles_a_trade(devnet, url, tmp_path):
+    run_program = compile_java_program(tmp_path, "SettleTrade")
     token, bodies = sign_requests(devnet, url)
-    output = run_tool("java", "-cp", f"classes:{jar}", "SettleTrade", url, token, *map(json.dumps, bodies))
+    output = run_program(url, token, *map(json.dumps, bodies))
     lines = [line.split(" ", 1) for line in output.splitlines()]
     assert [outcome_class for outcome_class, _ in lines] == ["OutcomeName", "DuplicateOutcome"]
     for _, receipt in lines:
         assert verify_receipt(devnet.load_chain(), json.loads(receipt)).outcome == "settled"
+
+
+@pytest.mark.java
+def test_generated_java_client_settles_a_trade_through_the_gateway(devnet, tmp_path):
+    options = ["--dir", devnet.directory, "--as", "exchange", "--data-dir", tmp_path, "--listen", "127.0.0.1:0"]
+    with subprocess.Popen([BINARY, "gateway", *options], stdout=subprocess.PIPE, text=True) as gateway:
+        try:
+            url = gateway.stdout.readline().strip()
+            description = httpx.get(f"{url}/openapi.json", trust_env=False)
+            openapi_spec_validator.validate(description.json())
+            (tmp_path / "openapi.json").write_text(description.text)
+            token = (tmp_path / "token").read_text().strip()
+            output = compile_java_program(tmp_path, "UseGateway")(url, token, json.dumps(create_trade().to_json()))
+        finally:
+            gateway.kill()
+    *statuses, receipt = output.splitlines()
+    assert statuses == ["settled", "settled"]
+    assert verify_receipt(devnet.load_chain(), json.loads(receipt)).outcome == "settled"

@@ -38,6 +38,7 @@ pub use crate::blocks::MemberIndexer;
 pub use crate::config::{ApiConfig, Limits, Rate, TlsFiles};
 pub use crate::panics::{ContainedPanic, contain_panic, install_panic_policy};
 pub use crate::permanent_record::IdentityRecorder;
+pub use crate::routes::openapi::adapt_for_generators;
 use crate::state::ServerState;
 pub use crate::tls::TlsError;
 use crate::tls::TlsServer;

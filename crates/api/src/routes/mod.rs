@@ -15,7 +15,7 @@ mod house_feed;
 mod lookup;
 mod monitoring;
 mod open_items;
-mod openapi;
+pub mod openapi;
 mod parameters;
 mod public;
 mod search;

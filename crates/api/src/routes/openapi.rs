@@ -33,12 +33,20 @@ pub fn create_router<S: Clone + Send + Sync + 'static>(routes: OpenApi) -> Route
         // OpenAPI has no syntax for a parameter that takes the rest of the path.
         description.paths.paths.insert(path.replace("{*", "{"), item);
     }
-    let mut description = json!(description);
-    restructure_outcome(&mut description["components"]["schemas"]);
-    restructure_setting(&mut description["components"]["schemas"]["Setting"]);
-    widen_integers(&mut description);
-    let description = Arc::new(description);
+    let description = Arc::new(adapt_for_generators(&description));
     Router::new().route("/openapi.json", get(async move || Json(description)))
+}
+
+/// Returns `description` in a form from which client generators produce working code.
+pub fn adapt_for_generators(description: &OpenApi) -> Value {
+    let mut description = json!(description);
+    let schemas = &mut description["components"]["schemas"];
+    restructure_outcome(schemas);
+    if let Some(setting) = schemas.get_mut("Setting") {
+        restructure_setting(setting);
+    }
+    widen_integers(&mut description);
+    description
 }
 
 /// Replaces the derived schema, which has one alternative per variant, with one enumeration and one

@@ -113,7 +113,8 @@ pub fn create_router(
         .routes(routes!(accounts::list_open_items))
         .routes(routes!(statement::get_statement))
         .split_for_parts();
-    let description = Arc::new(complete_description(description));
+    let description =
+        Arc::new(hinterland_api::adapt_for_generators(&complete_description(description)));
     let admission = Arc::new(Admission::new(tokens, max_requests_per_s));
     router
         .layer(DefaultBodyLimit::disable())
