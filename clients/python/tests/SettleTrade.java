@@ -13,7 +13,7 @@ public class SettleTrade {
         var api = new DefaultApi(client);
         var mapper = client.getObjectMapper();
         for (var index = 2; index < arguments.length; index++) {
-            var result = api.submitBatch(mapper.readValue(arguments[index], BatchRequest.class), true, null).getResults().get(0);
+            var result = api.submitBatch(mapper.readValue(arguments[index], BatchRequest.class), true, null, null).getResults().get(0);
             var outcomeClass = result.getOutcome().getActualInstance().getClass().getSimpleName();
             System.out.println(outcomeClass + " " + mapper.writeValueAsString(result.getReceipt()));
         }
