@@ -4,6 +4,7 @@
 //! Only the scenarios whose name contains `FILTER` run. The validators run at the same time, each
 //! with its own ledger and its own index in a temporary directory. `replay` is wall time, because a
 //! large block runs on several threads. `total` is the CPU time of all threads.
+//! `RiskPrices` is `TwoSided` with a risk price in every zone.
 
 mod traffic;
 
@@ -45,8 +46,14 @@ fn main() {
     let validator_count = std::env::args().nth(2).map_or(1, |text| text.parse().unwrap());
     println!("µs per trade             decode  verify  replay  finalize   total  wire bytes");
     for (participant_count, trade_count, block_count) in SCENARIO_SIZES {
-        for signing in [Signing::Agent, Signing::TwoSided, Signing::Delayed] {
-            let name = format!("{signing:?}/{participant_count}/{trade_count}");
+        for (signing, has_risk_prices) in [
+            (Signing::Agent, false),
+            (Signing::TwoSided, false),
+            (Signing::TwoSided, true),
+            (Signing::Delayed, false),
+        ] {
+            let kind = if has_risk_prices { "RiskPrices".into() } else { format!("{signing:?}") };
+            let name = format!("{kind}/{participant_count}/{trade_count}");
             // Delayed blocks vary in size, and some would exceed `max_block_size`.
             let is_too_large = signing == Signing::Delayed && trade_count == 250_000;
             if is_too_large || !name.contains(&filter) {
@@ -55,7 +62,7 @@ fn main() {
             let parameters = Parameters { base_block_size: 500_000, ..Parameters::default() };
             let config = FixtureConfig { participant_count, parameters, ..Default::default() };
             let fixture = Fixture::new(&config);
-            let blocks = build_blocks(&fixture, signing, trade_count, block_count);
+            let blocks = build_blocks(&fixture, signing, has_risk_prices, trade_count, block_count);
             let total_count: u32 = blocks.iter().map(|b| b.header.header.trade_count).sum();
             let [decode, verify, replay, finalize, total] =
                 run_validators(&fixture.chain, &blocks, validator_count)
@@ -72,6 +79,7 @@ fn main() {
 fn build_blocks(
     fixture: &Fixture,
     signing: Signing,
+    has_risk_prices: bool,
     trade_count: usize,
     block_count: u64,
 ) -> Vec<EncodedBlock> {
@@ -82,7 +90,17 @@ fn build_blocks(
     let build_block = |slot| {
         let parent = ledger.get_view().block();
         let template = BlockTemplate { parent, slot, producer, attempt: 0, size_limit: u32::MAX };
-        let batches = traffic.create_batches(trade_count, slot);
+        let mut batches = traffic.create_batches(trade_count, slot);
+        for &zone in
+            fixture.chain.genesis().zones.iter().filter(|_| has_risk_prices && slot == Slot(1))
+        {
+            let action = AdminAction::SetRiskPrice(RiskPrice { zone, risk_price: Price(10_000) });
+            batches.push(
+                Batch::from_transaction(fixture.sign_transaction(action, slot), slot)
+                    .unwrap()
+                    .into(),
+            );
+        }
         let block = ledger.build_block(&template, &batches, key).unwrap();
         assert_eq!(block.batches().len(), batches.len());
         let results = ledger.finalize_block(block.id()).tree.results().clone();
