@@ -176,17 +176,6 @@ impl<E: Entry> Trie<E> {
         }
     }
 
-    /// Returns the siblings from the bucket of `key` up to the root.
-    pub fn prove_entry(&self, key: u128) -> Vec<Hash> {
-        let Some(node @ Node { content: Content::Branch(children), .. }) = self.0.as_deref() else {
-            return Vec::new();
-        };
-        let side = usize::from(key >= node.get_split_key());
-        let mut path = children[side].prove_entry(key);
-        path.push(children[1 - side].root());
-        path
-    }
-
     /// Loads the root node into the processor's cache at a `depth` of 0, and its content at 1.
     #[inline]
     pub fn prefetch_root(&self, depth: usize) {

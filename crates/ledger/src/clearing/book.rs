@@ -7,6 +7,7 @@ use hinterland_types::merkle::{LeafHasher, TrieEntry};
 use hinterland_types::{Amount, Book, Hash, Name, Obligation, ObligationStatus, Salt};
 
 use super::ShortPositions;
+use crate::member_table::MemberEntry;
 use crate::trie::{Entry, Trie};
 
 #[derive(Clone)]
@@ -67,6 +68,13 @@ impl BookEntry {
             self.book.paid_root = self.paid_obligations.root();
         }
     }
+}
+
+impl MemberEntry for BookEntry {
+    /// The block has just read the entry, to copy it into its draft.
+    const PREFETCH_DEPTH: usize = 0;
+
+    fn prefetch(&self, _: usize) {}
 }
 
 /// With consecutive keys and one entry per bucket, the trie has the shape of a `MerkleTree`.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use hinterland_types::merkle::LeafHasher;
 use hinterland_types::{
     Amount, Chain, ClearingResults, ClearingTerms, Cycle, Hash, Height, Name, PositionChange,
     Price, QuarterHour, Rules, Slot,
@@ -10,8 +9,8 @@ use hinterland_types::{
 
 use super::{BookEntry, CancellationEntry, ClearingState, ShortPositions, index_risk_prices};
 use crate::member_table::MemberTable;
+use crate::parallel::Parallelism;
 use crate::state::{AccountEntry, State, derive_salt};
-use crate::trie::Entry;
 use crate::trie_draft::TrieDraft;
 
 pub(crate) struct ClearingDraft<'a> {
@@ -58,7 +57,7 @@ impl<'a> ClearingDraft<'a> {
 
     fn release_deliveries(&mut self, parent: &'a State, previous: QuarterHour) {
         let (prices, first_undelivered) = (&self.parent.risk_prices, self.first_undelivered);
-        let books = self.parent.books.iter_from(0).zip(parent.accounts.iter_entries());
+        let books = self.parent.books.iter_entries().zip(parent.accounts.iter_entries());
         for (entry, account) in books.filter(|(entry, _)| entry.book.short_exposure != Amount(0)) {
             self.edit_short_positions(entry.book.participant_index as usize, |positions| {
                 if previous.0 + 1 == first_undelivered.0 {
@@ -157,6 +156,7 @@ impl<'a> ClearingDraft<'a> {
         accounts: &MemberTable<AccountEntry>,
         list_zones: impl FnOnce() -> Vec<Name>,
         salt_seed: Hash,
+        parallelism: Parallelism,
     ) -> ClearingState {
         let (parent, first_undelivered) = (self.parent, self.first_undelivered);
         let mut risk_prices = parent.risk_prices.clone();
@@ -170,24 +170,28 @@ impl<'a> ClearingDraft<'a> {
             }
         }
         let mut headroom_offsets = parent.headroom_offsets.clone();
-        let mut changes = Vec::new();
+        let mut indexes = Vec::new();
         if !self.books.is_empty() {
             let offsets = Arc::make_mut(&mut headroom_offsets);
             offsets.resize(accounts.entry_count(), Amount(0));
-            for mut entry in self.books.into_iter().flatten() {
-                let key = entry.get_key();
-                if parent.books.find_entry(key).is_none_or(|old| old.book != entry.book) {
-                    entry.book.salt = derive_salt("hinterland/book-salt", salt_seed, key as usize);
-                }
-                entry.short_positions.merge_if_large(first_undelivered);
-                offsets[key as usize] = entry.get_headroom_offset();
-                changes.push((key, entry));
+            for entry in self.books.iter().flatten() {
+                let index = entry.book.participant_index as usize;
+                offsets[index] = entry.get_headroom_offset();
+                indexes.push(index);
             }
         }
-        let hasher = &mut LeafHasher::default();
+        let drafts = &self.books;
+        let books = parent.books.update(&indexes, parallelism, |_, index, old| {
+            let mut entry = drafts[index].as_deref().expect("the index has a draft").clone();
+            if old.is_none_or(|old| old.book != entry.book) {
+                entry.book.salt = derive_salt("hinterland/book-salt", salt_seed, index);
+            }
+            entry.short_positions.merge_if_large(first_undelivered);
+            entry
+        });
         ClearingState {
             terms: self.terms,
-            books: parent.books.update(hasher, &changes, &|_, entry| Some(BookEntry::clone(entry))),
+            books,
             cycles: self.cycles.commit(0),
             cancellations: self.cancellations.commit(0),
             last_cancellation_height: self.last_cancellation_height,
@@ -199,6 +203,6 @@ impl<'a> ClearingDraft<'a> {
 
 impl ClearingState {
     pub fn get_book(&self, participant_index: usize) -> &BookEntry {
-        self.books.find_entry(participant_index as u128).expect("a participant has a book")
+        self.books.find_entry(participant_index).expect("a participant has a book")
     }
 }

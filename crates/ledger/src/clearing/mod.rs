@@ -26,7 +26,7 @@ use crate::trie::{Entry, Trie};
 #[derive(Clone)]
 pub(crate) struct ClearingState {
     pub terms: Arc<ClearingTerms>,
-    pub books: Trie<BookEntry>,
+    pub books: MemberTable<BookEntry>,
     pub cycles: Trie<Cycle>,
     pub cancellations: Trie<CancellationEntry>,
     pub last_cancellation_height: Height,
@@ -40,7 +40,7 @@ impl Default for ClearingState {
     fn default() -> Self {
         Self {
             terms: Arc::default(),
-            books: Trie::EMPTY,
+            books: MemberTable::default(),
             cycles: Trie::EMPTY,
             cancellations: Trie::EMPTY,
             last_cancellation_height: Height(0),
@@ -56,22 +56,22 @@ impl ClearingState {
         compute_clearing_root(&self.terms, self.last_cancellation_height, roots)
     }
 
-    /// Computes the values that a snapshot omits, because they follow from the rest of the state.
-    pub fn restore_derived_values(
+    /// Adopts the `books` of a snapshot, and computes the values that it omits because they follow from the rest.
+    pub fn restore_books(
         &mut self,
+        mut books: Vec<BookEntry>,
         directory: &Directory,
         accounts: &MemberTable<AccountEntry>,
         first_undelivered: QuarterHour,
     ) {
         self.risk_prices = index_risk_prices(&self.terms, directory.zones());
-        let mut books = self.books.list_entries();
         for (entry, account) in books.iter_mut().zip(accounts.iter_entries()) {
             entry.short_positions =
                 ShortPositions::new(&account.positions, &self.risk_prices, first_undelivered);
         }
         self.headroom_offsets =
             Arc::new(books.iter().map(BookEntry::get_headroom_offset).collect());
-        self.books = Trie::from_sorted(&mut LeafHasher::default(), books);
+        self.books = MemberTable::from_entries(books);
     }
 }
 

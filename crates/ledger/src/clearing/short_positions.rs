@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use hinterland_types::{Amount, PositionChange, PositionRecord, Price, QuarterHour};
 
 use crate::positions::Positions;
@@ -124,7 +124,8 @@ impl ShortPositions {
     pub fn merge_if_large(&mut self, first_undelivered: QuarterHour) {
         if self.recent.len() > MIN_MERGE_LENGTH + self.merged.len() / 16 {
             let merged = Arc::make_mut(&mut self.merged);
-            merged.extend(std::mem::take(&mut self.recent).iter());
+            let empty = NetPositions::with_capacity(MIN_MERGE_LENGTH);
+            merged.extend(std::mem::replace(&mut self.recent, empty.into()).iter());
             merged.retain(|&key, &mut net| net != 0 && key >= get_key(0, first_undelivered));
         }
     }

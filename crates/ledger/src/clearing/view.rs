@@ -27,7 +27,7 @@ impl LedgerView {
     pub fn prove_book(&self, participant_index: usize) -> (Book, Vec<Hash>) {
         let clearing = &self.state.clearing;
         let book = clearing.get_book(participant_index).book.clone();
-        (book, clearing.books.prove_entry(participant_index as u128))
+        (book, clearing.books.prove_entry(participant_index))
     }
 
     /// Returns them ordered by `cycle_number`.
@@ -37,7 +37,7 @@ impl LedgerView {
 
     /// Returns them in order of admission.
     pub fn list_books(&self) -> Vec<Book> {
-        self.state.clearing.books.iter_from(0).map(|entry| entry.book.clone()).collect()
+        self.state.clearing.books.iter_entries().map(|entry| entry.book.clone()).collect()
     }
 
     /// Returns them ordered by `cycle_number`.
@@ -51,7 +51,7 @@ impl LedgerView {
     pub fn list_cycle_lines(&self, cycle: Name) -> Option<Vec<CycleLine>> {
         let clearing = &self.state.clearing;
         let cycle_number = clearing.cycles.find_entry(Cycle::compute_key(cycle))?.cycle_number;
-        let lines = clearing.books.iter_from(0).filter_map(|entry| {
+        let lines = clearing.books.iter_entries().filter_map(|entry| {
             let Obligation { direction, amount, .. } = entry.find_obligation(cycle_number)?;
             Some(CycleLine { participant: entry.book.participant, direction, amount })
         });

@@ -66,7 +66,11 @@ impl LedgerView {
             payments: export_trie(&self.state.payments, PAYMENTS_PER_CHUNK, write_chunk)?,
             lost_blocks: self.state.lost_blocks.to_vec(),
             clearing_terms: (*self.state.clearing.terms).clone(),
-            books: export_trie(&self.state.clearing.books, OBLIGATIONS_PER_CHUNK, write_chunk)?,
+            books: export_trie(
+                &self.state.clearing.books.to_trie(),
+                OBLIGATIONS_PER_CHUNK,
+                write_chunk,
+            )?,
             cycles: export_trie(&self.state.clearing.cycles, PAYMENTS_PER_CHUNK, write_chunk)?,
             cancellations: export_trie(
                 &self.state.clearing.cancellations,

@@ -10,6 +10,7 @@ use hinterland_types::{
 };
 
 use super::{ChunkId, ChunkRoots, IndexChunk, MAX_CHUNK_BYTES, Manifest, SnapshotError};
+use crate::clearing::BookEntry;
 use crate::day_heads::MemberHeads;
 use crate::member_table::MemberTable;
 use crate::pending::{GroupEntry, PendingSet};
@@ -42,6 +43,7 @@ pub struct SnapshotImporter {
     accounts: Vec<AccountEntry>,
     pending: Trie<GroupEntry>,
     member_heads: Trie<MemberHeads>,
+    books: Trie<BookEntry>,
     /// The destination and root of each chunk of the state that is still missing.
     state_chunks: Vec<(Destination, Hash)>,
     indexed_height: Height,
@@ -133,6 +135,7 @@ impl SnapshotImporter {
             accounts,
             pending: Trie::EMPTY,
             member_heads: Trie::EMPTY,
+            books: Trie::EMPTY,
             state_chunks,
             indexed_height,
             missing_chains: chains.filter(|_| indexed_height < header.height).collect(),
@@ -195,9 +198,7 @@ impl SnapshotImporter {
                 prepend_chunk(hasher, &mut self.state.corrections, root, bytes)
             }
             Destination::Payments => prepend_chunk(hasher, &mut self.state.payments, root, bytes),
-            Destination::Books => {
-                prepend_chunk(hasher, &mut self.state.clearing.books, root, bytes)
-            }
+            Destination::Books => prepend_chunk(hasher, &mut self.books, root, bytes),
             Destination::Cycles => {
                 prepend_chunk(hasher, &mut self.state.clearing.cycles, root, bytes)
             }
@@ -236,7 +237,7 @@ impl SnapshotImporter {
         self.state.pending = PendingSet::new(self.pending);
         let first_undelivered = QuarterHour::containing(self.chain.get_slot_start(self.block.slot));
         let State { clearing, directory, accounts, .. } = &mut self.state;
-        clearing.restore_derived_values(directory, accounts, first_undelivered);
+        clearing.restore_books(self.books.list_entries(), directory, accounts, first_undelivered);
         let chain = self.chain;
         let block = self.block;
         let state = Arc::new(self.state);

@@ -64,7 +64,7 @@ impl Transition<'_> {
             parallelism
                 .run_both(create_tree, || parallelism.run_both(commit_trades, commit_members));
         let list_zones = || Settings::new(chain.genesis(), &setting_overrides).zones;
-        let clearing = clearing.commit(&accounts, list_zones, salt_seed);
+        let clearing = clearing.commit(&accounts, list_zones, salt_seed, parallelism);
         let state = State {
             rules,
             fixed_state,
