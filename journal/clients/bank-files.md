@@ -1,0 +1,32 @@
+# Bank files
+
+## Decisions
+
+| Question | Decision | Reason |
+|---|---|---|
+| The reference of an obligation | ISO 11649, from the chain id, the cycle's number and the member's index | A cycle id with a member's name exceeds 35 characters, and `_` is outside the SEPA character set. Check digits turn a typing error into an unmatched entry instead of another member's payment |
+| What the import looks at | The reference only, never an obligation's status | The same entry then gives the same row every time, and only the ledger decides what is a repetition |
+| The key of an entry | `AcctSvcrRef`, never `NtryRef` | A bank may number `NtryRef` within one statement |
+| The key of one of an entry's transactions | Its own reference, or the entry's with its obligation | An index would differ if a notification and a statement order them differently |
+| The message id of an order | The same for every export of a cycle | An id that follows the content would change after a partial import, and the bank would pay the rest twice |
+| XML | `roxmltree` to read, `quick-xml` to write | Elements are found by local name, so one reader serves the versions. Types generated from a schema would bind it to one |
+
+## Checks
+
+The Python tests validate pain.001 against the ISO schema that the package `sepaxml` ships, with and without BICs, and compare one import with the parser `pycamt`.
+
+The 20 camt.053 and camt.054 files in the test data of `github.com/genkgo/camt`, of versions 2, 3, 4 and 8, were imported once with the command. They are not in this repository. The one that is wrong on purpose got an error.
+The other 19 were read, and each entry was listed as unmatched, since none quotes a reference of ours. With a reference inserted, the statement of version 8 was used for the variants below. Three notifications have
+transactions that do not add up to their entry, and were listed with that reason. Most of the entries have no `AcctSvcrRef`. A bank that omits it cannot be imported automatically.
+
+A generator then rewrote one file of each kind as spreadsheets, editors and people save them.
+
+| File | Variants | Same result | Refused with the cause | Other |
+|---|---|---|---|---|
+| Payments | 65 | 31 | 32 | 2 cycle ids in another spelling, which the ledger refuses as `unknown_obligation` |
+| Bank details | 49 | 36 | 11 | 2 names that were changed on purpose, and written as text |
+| camt.053 | 20 | 19 | 1 | |
+
+Two of the refusals are of ordinary forms, and stay as they are for trade files: an amount in scientific notation may be rounded, and a last row without a line ending may be cut off.
+
+No real bank has seen these files.
