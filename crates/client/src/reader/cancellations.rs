@@ -79,7 +79,13 @@ impl ChainReader {
             let height = first_heights.entry(party).or_insert(location.height());
             *height = location.height().min(*height);
         }
-        let Some((first_party, _)) = first_heights.pop_first() else { return Ok(HashMap::new()) };
+        let Some(&first_party) = first_heights.keys().next() else { return Ok(HashMap::new()) };
+        // An agent can read its own book even after a party has revoked it.
+        let name = self.credentials().get_name();
+        let participant =
+            name.filter(|&name| self.get_directory().find_participant(name).is_some());
+        let first_party = participant.unwrap_or(first_party);
+        first_heights.remove(&first_party);
         let min_height = self.get_verified_height();
         let (own, last_height) = self.read_cancellations(first_party, min_height).await?.value;
         first_heights.retain(|_, height| *height < last_height);
