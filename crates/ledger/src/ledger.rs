@@ -5,12 +5,13 @@ use std::iter;
 use std::sync::Arc;
 
 use hinterland_types::{
-    Batch, Block, BlockHeader, BlockId, BlockRef, BlockResults, Chain, Draft, IndexEntry,
-    ProducerIndex, ResultTree, RulesVersion, SignedHeader, SigningKey, Slot, TradeIndex,
+    Batch, BatchError, Block, BlockHeader, BlockId, BlockRef, BlockResults, Chain, Draft,
+    IndexEntry, ProducerIndex, ResultTree, RulesVersion, SignedHeader, SigningKey, Slot,
+    TradeIndex,
 };
 
 use crate::execution::{Execution, History, OutcomeSource, execute_block, reproduce_block};
-use crate::parallel::MIN_PARALLEL_SIZE;
+use crate::parallel::{MIN_PARALLEL_SIZE, Parallelism};
 use crate::state::State;
 use crate::validation::{PayloadValidator, check_write_set, find_release_rules};
 use crate::{ExecutionError, InvalidBlock, LedgerView};
@@ -160,8 +161,7 @@ impl Ledger {
         let chain = &*self.finalized.chain;
         let (_, parent) = self.get_parent(template.parent.id)?;
         let mut validator = PayloadValidator::new(chain, parent, template.slot, template.producer)?;
-        let are_all_valid =
-            Batch::verify_all(chain, &parent.directory, candidates.iter().map(Arc::as_ref)).is_ok();
+        let are_all_valid = self.verify_batches(parent, candidates).is_ok();
         let rules_version = self.select_build_version(parent)?;
         let is_admitted = |batch: &&Arc<Batch>| {
             let size = validator.confirmation_count();
@@ -304,10 +304,21 @@ impl Ledger {
     /// Like `validate_payload`, and also verifies the batches.
     fn verify_payload(&self, block: &Block) -> Result<(BlockTemplate, &State), ExecutionError> {
         let (template, parent) = self.validate_payload(block)?;
-        let batches = block.batches().iter().map(Arc::as_ref);
-        Batch::verify_all(&self.finalized.chain, &parent.directory, batches)
-            .map_err(InvalidBlock::from)?;
+        self.verify_batches(parent, block.batches()).map_err(InvalidBlock::from)?;
         Ok((template, parent))
+    }
+
+    /// Verifies those of `batches` that were not verified on their arrival.
+    fn verify_batches(&self, parent: &State, batches: &[Arc<Batch>]) -> Result<(), BatchError> {
+        let (chain, directory) = (&*self.finalized.chain, &*parent.directory);
+        let confirmation_count = batches.iter().map(|batch| batch.trade_count()).sum();
+        let parallelism = Parallelism::for_block(confirmation_count, self.min_parallel_size);
+        let batches = batches.iter().map(Arc::as_ref);
+        let unverified = Vec::from_iter(batches.filter(|b| !b.is_verified(chain, directory)));
+        // Larger groups of signatures are cheaper to verify.
+        let group_length = unverified.len().div_ceil(parallelism.count_threads()).max(1);
+        let verify_group = |group: &[&Batch]| Batch::verify_all(chain, directory, group.to_vec());
+        parallelism.map_chunks(&unverified, group_length, verify_group).into_iter().collect()
     }
 
     fn select_build_version(&self, parent: &State) -> Result<RulesVersion, InvalidBlock> {

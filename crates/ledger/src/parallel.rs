@@ -33,6 +33,10 @@ impl Parallelism {
         matches!(self, Self::Threads).then(|| POOL.as_ref())?
     }
 
+    pub fn count_threads(self) -> usize {
+        self.find_pool().map_or(1, ThreadPool::current_num_threads)
+    }
+
     pub fn run_both<A: Send, B: Send>(
         self,
         run_first: impl FnOnce() -> A + Send,

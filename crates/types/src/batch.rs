@@ -347,7 +347,8 @@ impl Batch {
         Some(&verdict.trades)
     }
 
-    fn is_verified(&self, chain: &Chain, directory: &Directory) -> bool {
+    /// Returns whether [`Batch::verify`] has nothing left to do.
+    pub fn is_verified(&self, chain: &Chain, directory: &Directory) -> bool {
         let expected = (chain.id(), directory.digest());
         self.verdict.get().is_some_and(|v| (v.chain_id, v.directory_digest) == expected)
     }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hinterland_ledger::{Ledger, MemoryIndex};
+use hinterland_ledger::{InvalidBlock, Ledger, MemoryIndex};
 use hinterland_storage::DiskTradeIndex;
 use hinterland_types::testing::{FixtureConfig, get_utility_name};
 use hinterland_types::*;
@@ -216,6 +216,25 @@ impl Run {
             1 => self.restore_earlier_block(),
             _ => {}
         }
+    }
+}
+
+#[test]
+fn replay_on_threads_finds_a_forged_batch_at_any_index() {
+    let mut harness = Harness::default();
+    harness.validator.set_min_parallel_size(0);
+    let trades = harness.create_trades("t", 9);
+    let batches =
+        Vec::from_iter(trades.chunks(1).flat_map(|trade| harness.sign_batches(0, 1, trade)));
+    let header = harness.build_block(harness.get_view().block(), 1, &batches).header().clone();
+    for index in 0..batches.len() {
+        let mut batches = Vec::from_iter(batches.iter().map(copy_batch));
+        batches[index] = Arc::new(Batch::new(batches[index].to_content(), Signature::ZERO));
+        let header = BlockHeader { payload_root: compute_payload_root(&batches), ..header.clone() };
+        let expected =
+            InvalidBlock::from(BatchError::InvalidSignature { signer: get_utility_name(0) });
+        let block = harness.fixture.sign_block(header, batches);
+        assert_eq!(harness.validator.replay_block(&block), Err(expected.into()));
     }
 }
 
