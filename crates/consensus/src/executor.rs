@@ -148,6 +148,11 @@ impl Executor {
         self.ledger.get_view()
     }
 
+    /// See [`Ledger::set_min_parallel_size`]. The installation of a snapshot resets it.
+    pub fn set_min_parallel_size(&mut self, confirmation_count: usize) {
+        self.ledger.set_min_parallel_size(confirmation_count);
+    }
+
     /// Returns an executor of the current state, for one task that [`Task::is_concurrent`].
     pub fn fork(&self) -> Self {
         Self::new(self.ledger.clone(), self.producer_key.clone())

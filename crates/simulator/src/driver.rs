@@ -311,6 +311,8 @@ impl Cluster {
         let host = &mut self.hosts[index];
         let (fault, node) = (host.fault, host.id.node);
         let process = host.get_process();
+        // Tests count the allocations and the verifications of the schedule's thread.
+        process.executor.set_min_parallel_size(usize::MAX);
         let started_at = process.executor_busy_until.max(now);
         if task.is_concurrent() {
             let mut fork = Box::new(process.executor.fork());

@@ -78,6 +78,7 @@ impl Checker {
         if voter_count < chain.quorum_threshold() {
             return Err(format!("at most {voter_count} validators replayed it and voted for it"));
         }
+        self.reference_ledger.set_min_parallel_size(usize::MAX);
         self.reference_ledger.replay_block(&block).map_err(|error| error.to_string())?;
         let results = self.reference_ledger.finalize_block(block.id()).tree.results().clone();
         Ok(FinalizedBlock { results, ..finalized.clone() })
