@@ -152,6 +152,8 @@ impl Replica {
             }
             ExecutionReport::Applied { block, result } => {
                 let (sender, proof) = self.applying.take().expect("a write set was being applied");
+                let interval = context.chain.parameters().block_interval();
+                self.catch_up.priority.finish_block(context.now.monotonic, interval);
                 self.tree.insert_block(block.clone());
                 if let Err(error) = result {
                     self.catch_up.reject_blocks(context, &self.get_position(), sender, error);
@@ -268,7 +270,8 @@ impl Replica {
             if !self.tree.is_invalid(block) {
                 self.applying = Some((sender, synced.proof.clone()));
                 let held_block = self.tree.find_block(block).cloned();
-                let is_background = self.is_chain_advancing(context);
+                let is_background = self.catch_up.priority.start_block(context.now.monotonic)
+                    && self.is_chain_advancing(context);
                 context.emit(Action::Execute(Task::Apply { synced, held_block, is_background }));
             }
         }

@@ -9,11 +9,13 @@
 //! | `downloader` | Whom to ask, and when |
 //! | `transfers` | The timeouts and the limit of the requests |
 //! | `region` | What the lagging nodes of a region tell each other |
+//! | `priority` | Which write sets are applied in the background |
 //! | `server` | The budget for answering |
 
 mod blocks;
 mod downloader;
 mod message;
+mod priority;
 mod region;
 mod repair;
 mod server;
@@ -32,6 +34,7 @@ use self::blocks::{BlockWindow, MAX_BLOCKS_PER_RESPONSE};
 use self::downloader::Downloader;
 pub(super) use self::downloader::sample_peers;
 pub use self::message::{SyncItem, SyncKind, SyncProgress, SyncStatus};
+use self::priority::ApplyPriority;
 use self::repair::Repair;
 use self::server::Server;
 pub(super) use self::snapshot::SnapshotState;
@@ -73,6 +76,7 @@ pub(crate) struct CatchUp {
     snapshot: SnapshotSync,
     downloader: Downloader,
     server: Server,
+    pub priority: ApplyPriority,
     /// Whether the latest replay took over half a block interval.
     is_replay_slow: bool,
     /// Since when the node has been waiting for a peer's next block.
@@ -87,6 +91,7 @@ impl CatchUp {
             snapshot: SnapshotSync::new(snapshot_threshold),
             downloader: Downloader::default(),
             server: Server::default(),
+            priority: ApplyPriority::default(),
             is_replay_slow: false,
             waiting_since: Instant::default(),
         }
