@@ -10,6 +10,7 @@ use std::fs;
 use std::process::Command;
 
 use hinterland_devnet::reserve_addresses;
+use hinterland_types::DateTime;
 use serde_json::Value;
 
 use crate::harness::Workspace;
@@ -107,7 +108,14 @@ fn chain_and_files_of_release_0_1_0_continue_to_work() {
     let statement = workspace.run_command(statement, 0).stdout;
     // That release quoted empty cells.
     let old_statement = read_text(&workspace, "statement.csv").replace(",\"\"", ",");
-    assert_eq!(list_trade_rows(&statement)[..2], list_trade_rows(&old_statement));
+    // It also left a trade's last cell, `block_time`, empty.
+    let remove_block_time = |row: &&str| {
+        let (other_cells, block_time) = row.rsplit_once(',').unwrap();
+        serde_json::from_str::<DateTime>(block_time).unwrap();
+        format!("{other_cells},")
+    };
+    let rows = Vec::from_iter(list_trade_rows(&statement)[..2].iter().map(remove_block_time));
+    assert_eq!(rows, list_trade_rows(&old_statement));
 
     workspace.run_command("bench --dir net --rate 200 --duration-s 2", 0);
     workspace.run_command("audit export --dir net --as auditor --output chain.export", 0);

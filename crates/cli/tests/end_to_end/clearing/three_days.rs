@@ -319,4 +319,6 @@ fn three_business_days_reconcile_with_the_bank_to_the_cent() {
         .for_each(|(member, units)| *house.earnings.entry(member).or_default() += units);
     house.reconcile_books();
     house.check_statement_of_period();
+    house.run_command("audit export --dir net --as auditor --output chain.bin");
+    house.run_command("audit replay --genesis net/genesis.json chain.bin");
 }
