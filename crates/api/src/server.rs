@@ -1,5 +1,6 @@
 //! Connections: accepting, TLS, timeouts and the limit on their number.
 
+mod handshake_queue;
 mod metered_stream;
 mod resetting_stream;
 
@@ -19,6 +20,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
+use self::handshake_queue::HandshakeQueue;
 use self::metered_stream::MeteredStream;
 use self::resetting_stream::ResettingStream;
 use crate::routes;
@@ -40,6 +42,7 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 async fn serve_connection(
     stream: TcpStream,
     tls_acceptor: Option<TlsAcceptor>,
+    handshakes: Arc<HandshakeQueue>,
     router: Router,
     timeout: Duration,
 ) -> io::Result<()> {
@@ -64,7 +67,8 @@ async fn serve_connection(
     builder.max_buf_size(MAX_BUFFER_BYTES).writev(true);
     let result = match tls_acceptor {
         Some(acceptor) => {
-            let mut stream = tokio::time::timeout(timeout, acceptor.accept(stream)).await??;
+            let handshake = handshakes.run_handshake(acceptor.accept(stream));
+            let mut stream = tokio::time::timeout(timeout, handshake).await??;
             stream.get_mut().1.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
             builder.serve_connection(TokioIo::new(MeteredStream::new(stream)), service).await
         }
@@ -82,6 +86,7 @@ pub async fn accept_connections(
         tracing::warn!(%error, "cannot set the listen backlog to {LISTEN_BACKLOG}");
     }
     let router = routes::create_router(state.clone());
+    let handshakes = Arc::new(HandshakeQueue::new());
     let mut tasks = JoinSet::new();
     let mut watchers = JoinSet::new();
     if let Some(tls) = &tls {
@@ -99,7 +104,8 @@ pub async fn accept_connections(
         let connection = state.budgets.open_connection(address.ip());
         let timeout = state.limits.header_timeout;
         let tls_acceptor = tls.as_ref().map(|tls| tls.get_acceptor());
-        let serving = serve_connection(stream, tls_acceptor, router.clone(), timeout);
+        let serving =
+            serve_connection(stream, tls_acceptor, handshakes.clone(), router.clone(), timeout);
         // Each `async fn` that wraps an unboxed future holds a further copy of it.
         let serving = Box::pin(serving);
         tasks.spawn(async move {

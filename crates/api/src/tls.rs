@@ -53,10 +53,12 @@ impl Identity {
         let expiry = Timestamp(0) + Duration::from_secs(expiry_s.try_into().unwrap_or(0));
         #[expect(deprecated, reason = "the ring provider has no post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let config = rustls::ServerConfig::builder_with_provider(provider)
+        let mut config = rustls::ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(certificates.clone(), private_key)?;
+        // Without tickets, only the latest 256 sessions can resume, and each other one costs a signature.
+        config.ticketer = rustls::crypto::ring::Ticketer::new()?;
         Ok(Self { certificates, acceptor: Arc::new(config).into(), expiry })
     }
 }

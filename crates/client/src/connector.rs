@@ -28,7 +28,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Why the latest attempt has no tunnel. `None` once a tunnel has been opened after it.
 static PROXY_FAILURE: Mutex<Option<String>> = Mutex::new(None);
 
-type ConnectError = Box<dyn Error + Send + Sync>;
+pub(crate) type ConnectError = Box<dyn Error + Send + Sync>;
 
 /// Describes the failures of DNS and of the proxy in this process. A request reports only a timeout
 /// if either does not answer.

@@ -19,7 +19,7 @@ use hinterland_client_core::session::Session;
 use hinterland_types::{
     CompactResults, Height, Name, NodeId, Outcome, ProofError, Role, Timestamp, VerifiedResults,
 };
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
 
 use self::frames::FrameStream;
@@ -44,6 +44,8 @@ const MAX_START_AGE: Duration = Duration::from_secs(2);
 /// The timeout of the search for a first block doubles, so that it gets past many silent nodes.
 const MIN_START_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_START_TIMEOUT: Duration = Duration::from_secs(16);
+/// Its first round has at most this many requests open, and each later one as many more.
+const START_REQUEST_COUNT: usize = 4;
 const START_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct FeedBlock {
@@ -160,7 +162,9 @@ impl Feed {
         let max_age = MAX_START_AGE + chain.parameters().block_interval();
         let highest = Mutex::new(None);
         let lock_highest = || highest.lock().expect("no holder of the start panics");
+        let permits = Semaphore::new(START_REQUEST_COUNT);
         let query = async |node| {
+            let _permit = permits.acquire().await;
             let header = reader.fetch_latest_header(node).await?;
             let mut highest = lock_highest();
             if highest.is_none_or(|(_, height)| height < header.height) {
@@ -183,6 +187,10 @@ impl Feed {
             }
             tracing::debug!(%node, ?result, "no node has a final block");
             total_timeout = MAX_START_TIMEOUT.min(2 * total_timeout);
+            permits.add_permits(
+                START_REQUEST_COUNT
+                    .min(self.nodes.len().saturating_sub(permits.available_permits())),
+            );
             sleep(START_RETRY_DELAY).await;
         }
     }

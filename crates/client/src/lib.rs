@@ -16,6 +16,7 @@ mod failover;
 mod feed;
 mod feed_progress;
 mod files;
+mod handshakes;
 mod inbox;
 #[cfg(test)]
 mod mock_node;

@@ -17,7 +17,6 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONNECTION, CONTENT_TYPE};
 use hyper::{Method, Uri};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::RootCertStore;
@@ -25,6 +24,7 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use crate::connector::{Connector, describe_causes};
 use crate::descriptors::{DescriptorShare, record_connection_error};
+use crate::handshakes::TlsConnector;
 use crate::received_bytes::record_received_bytes;
 use crate::{ClientOptions, ConfigError};
 
@@ -110,7 +110,7 @@ pub(crate) enum Payload {
 }
 
 pub(crate) struct Transport {
-    client: Client<HttpsConnector<Connector>, Full<Bytes>>,
+    client: Client<TlsConnector, Full<Bytes>>,
     connector: Connector,
     epochs: EpochRegistry,
     /// Replaces the `api_url` of a node.
@@ -141,9 +141,7 @@ impl Transport {
             .with_root_certificates(load_roots(options.tls_roots_pem.as_deref())?)
             .with_no_client_auth();
         let connector = Connector::from_environment();
-        let builder = HttpsConnectorBuilder::new().with_tls_config(tls_config);
-        let tls_connector =
-            builder.https_or_http().enable_http1().wrap_connector(connector.clone());
+        let tls_connector = TlsConnector::new(connector.clone(), tls_config);
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
