@@ -1,5 +1,6 @@
 //! Decodes the frames of one feed connection.
 
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
@@ -9,7 +10,7 @@ use hinterland_client_core::limits::{MAX_BYTES_PER_LEAF, MAX_PROOF_BYTES};
 use hinterland_types::{CompactResults, FinalityProof, Height, ProofError};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use crate::ChainReader;
 use crate::received_bytes::record_received_bytes;
@@ -17,6 +18,9 @@ use crate::transport::NodeError;
 
 /// A shorter frame is in TCP's initial window, so its transfer time is that of the two schedulers.
 const MIN_TIMED_FRAME_BYTES: usize = 14_600;
+/// A timer that is later than this shows that the client's own process is short of CPU time, or was paused.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(10);
+const MAX_EXTENSION: Duration = Duration::from_secs(2);
 /// Each byte of a frame extends the tolerance by this time, which requires 1 MB/s.
 const TOLERANCE_PER_BYTE: Duration = Duration::from_micros(1);
 /// Exceeds the id, the first leaf index and the lists of a batch of one pending confirmation.
@@ -104,8 +108,7 @@ impl FrameStream {
             } else {
                 self.silence_timeout
             };
-            let chunk = timeout(max_silence, self.body.frame()).await;
-            let chunk = chunk.map_err(|_| NodeError::Timeout)?;
+            let chunk = limit_silence(max_silence, self.body.frame()).await?;
             let chunk = chunk.ok_or_else(|| NodeError::from_transport("the feed ended"))?;
             if let Some(data) = chunk.map_err(NodeError::from_transport)?.data_ref() {
                 self.buffer.extend_from_slice(data);
@@ -145,4 +148,20 @@ impl FrameStream {
         }
         None
     }
+}
+
+/// Extends `max_silence` once if its timer is late, since the data may then wait in this process.
+pub(super) async fn limit_silence<F: Future>(
+    max_silence: Duration,
+    reading: F,
+) -> Result<F::Output, NodeError> {
+    let (deadline, mut reading) = (tokio::time::Instant::now() + max_silence, pin!(reading));
+    if let Ok(output) = timeout_at(deadline, &mut reading).await {
+        return Ok(output);
+    }
+    let timer_delay = deadline.elapsed();
+    if timer_delay <= MAX_TIMER_DELAY {
+        return Err(NodeError::Timeout);
+    }
+    timeout(MAX_EXTENSION.min(2 * timer_delay), reading).await.map_err(|_| NodeError::Timeout)
 }

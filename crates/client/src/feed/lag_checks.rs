@@ -8,6 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::{sleep_until, timeout};
 
 use super::Feed;
+use crate::probe::fetch_status_detached;
 
 /// This many checks per block go to probed nodes, which need no new connection, and then every second.
 const PROBED_CHECK_COUNT: usize = 4;
@@ -56,12 +57,9 @@ impl Feed {
     }
 
     async fn has_next_block(&self, node: NodeId) -> bool {
-        let reader = self.reader.clone();
-        let request = async move { timeout(STATUS_TIMEOUT, reader.fetch_status(node)).await };
-        // The task outlives this future, because cancelling a request closes its connection,
-        // which a later flush would have to open again.
-        let answer = timeout(self.round_trip_timeout, tokio::spawn(request)).await;
-        let Ok(Ok(Ok(Ok(StatusResponse { status, .. })))) = answer else { return false };
+        let request = fetch_status_detached(&self.reader, node);
+        let answer = timeout(self.round_trip_timeout.min(STATUS_TIMEOUT), request).await;
+        let Ok(Ok(StatusResponse { status, .. })) = answer else { return false };
         status.state.may_answer_reads() && status.finalized_height >= self.next_height
     }
 }

@@ -121,9 +121,12 @@ impl NearestNodes {
             let fastest = nearest.iter().filter(|&node| get_time(node) == minimum);
             fastest.filter(|&&node| node != current_node).choose(&mut rand::rng())?
         } else {
-            // Long first probes may differ only by their queues.
-            let is_certain =
-                |&&node: &&NodeId| self.distances_known_at <= now || self.is_local(node);
+            // Long first probes may differ only by their queues, and a queue can make a probe fail.
+            let is_compared = current_node.role != Role::Producer
+                || self.round_trips.borrow().contains_key(&current_node);
+            let is_certain = |&&node: &&NodeId| {
+                is_compared && self.distances_known_at <= now || self.is_local(node)
+            };
             nearest.first().filter(is_certain).filter(|_| is_allowed)?
         };
         self.next_move_at = now + MIN_MOVE_INTERVAL;

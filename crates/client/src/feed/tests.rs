@@ -327,3 +327,13 @@ async fn slow_first_probes_start_no_search_among_the_validators() {
     feed.nearest.continue_search(&reader, &feed.nodes);
     assert_eq!(feed.nearest.searched.len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn pause_of_the_client_itself_does_not_count_as_silence() {
+    for (pause_ms, expected) in [(0, false), (1_000, true)] {
+        let reading = frames::limit_silence(TIMEOUT, sleep(Duration::from_millis(1_100)));
+        let (result, ()) =
+            tokio::join!(biased; reading, tokio::time::advance(Duration::from_millis(pause_ms)));
+        assert_eq!(result.is_ok(), expected, "pause of {pause_ms} ms");
+    }
+}
