@@ -23,6 +23,7 @@ const JITTER_FACTORS: Range<f64> = 0.75..1.25;
 /// The usual delay is the median over this many blocks.
 const DELAY_COUNT: usize = 5;
 const MAX_USUAL_DELAY: Duration = Duration::from_secs(2);
+const OVERLOAD_DELAY: Duration = Duration::from_millis(700);
 /// A block is late after this multiple of the usual delay.
 const LATE_FACTORS: Range<f64> = 1.2..1.5;
 /// The share of blocks with one earlier check, which exposes a node that raises the usual delay.
@@ -84,14 +85,23 @@ impl FeedTiming {
         self.add_jitter(self.tolerance)
     }
 
+    fn get_usual_delay(&self) -> Duration {
+        // A few blocks from one node must not set the threshold by which that node is judged.
+        let mut delays: [_; DELAY_COUNT] =
+            std::array::from_fn(|index| self.delays.get(index).copied().unwrap_or_default());
+        delays.sort_unstable();
+        delays[DELAY_COUNT / 2]
+    }
+
+    /// Returns whether blocks arrive later than distance explains, so that probes meet queues too.
+    pub fn shows_overload(&self) -> bool {
+        self.get_usual_delay() > OVERLOAD_DELAY
+    }
+
     /// `voting_time` is the least time that finality takes on the client's network.
     pub fn plan_checks(&mut self, voting_time: Duration) -> CheckPlan {
-        let mut delays = Vec::from(self.delays.clone());
-        // A few blocks from one node must not set the threshold by which that node is judged.
-        delays.resize(DELAY_COUNT, Duration::ZERO);
-        delays.sort();
         let min_delay = voting_time + self.add_jitter(CHECK_INTERVAL);
-        let late_delay = delays[DELAY_COUNT / 2].mul_f64(self.random.random_range(LATE_FACTORS));
+        let late_delay = self.get_usual_delay().mul_f64(self.random.random_range(LATE_FACTORS));
         let has_early_check =
             min_delay < late_delay && self.random.random_bool(EARLY_CHECK_PROBABILITY);
         CheckPlan {

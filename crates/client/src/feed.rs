@@ -235,6 +235,10 @@ impl Feed {
                 return Ok(node);
             }
             self.nearest.record_transfer_time(node, stream.get_transfer_time());
+            // Only a long frame can be late because its node is distant.
+            if self.timing.shows_overload() && stream.get_transfer_time().is_zero() {
+                self.nearest.doubt_distances();
+            }
             self.nearest.continue_search(&self.reader, &self.nodes);
             if self.timing.allows_move()
                 && let Some(nearer_node) = self.nearest.take_move(&self.nodes, node)

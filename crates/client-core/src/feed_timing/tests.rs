@@ -101,3 +101,12 @@ fn requests_for_the_feed_start_fast_and_become_rare() {
     assert!(sum_pauses(9) < Duration::from_millis(100));
     assert!(sum_pauses(40) > Duration::from_secs(10));
 }
+
+#[test]
+fn three_very_late_blocks_in_five_show_an_overload() {
+    let mut feed = Feed::new(0);
+    feed.count_checks([400, 400, 400, 900, 900]);
+    assert!(!feed.timing.shows_overload());
+    feed.count_checks([900]);
+    assert!(feed.timing.shows_overload());
+}

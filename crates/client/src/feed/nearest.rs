@@ -20,8 +20,8 @@ const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(2);
 const MOVE_ROUND_TRIP_COUNT: u32 = 3;
 /// A search starts at most this many probes per block.
 const CONCURRENT_PROBE_COUNT: usize = 2;
-/// Clients that start together delay each other's first probes, so the producers count as distant
-/// only after this time, by which each has been probed again.
+/// An overload lengthens every probe, as do clients that start together. So the producers count as
+/// distant only after this time without either, by which they have been probed again.
 const DISTANCE_DELAYS: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
 /// A search misses a region with a tenth of the nodes with a probability of 3%.
 const MAX_SEARCH_LENGTH: usize = 32;
@@ -61,6 +61,10 @@ impl NearestNodes {
             is_congested: false,
             transfer_times: BTreeMap::new(),
         }
+    }
+
+    pub fn doubt_distances(&mut self) {
+        self.distances_known_at = Instant::now() + rand::random_range(DISTANCE_DELAYS);
     }
 
     fn is_local(&self, node: NodeId) -> bool {
