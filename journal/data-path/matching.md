@@ -62,6 +62,24 @@ disturbed the first of those runs, so its goodput of 48,800 against 83,000 trade
 With all changes, two producers and the validators on one core, 40,000 trades/s all settled at a p99 of 1.65 s. Offered 55,000 and 200,000, the chain settled 39,900 and 40,500 per second.
 At 30,000 trades/s, two validators were paused for 4 s. The backlog then drained at 47,000 trades/s, and the p99 was under 1.5 s for the trades from 8 s after the pause. These are single runs.
 
+### Full size
+
+These are single runs of `41dd59f9` on a new virtual machine with 32 vCPU (AMD EPYC), in this order, with random ids. The command was `hinterland-scenarios measure --network loopback --validators 4 --archives 2
+--pin-validators -- --rate N`, for 18 or 20 s. The rate is all settled trades over the load and its drain timeout. No run had a `quota_exceeded`.
+
+| Offered | Result | Cores per validator | Time that the vCPU waited for the host |
+|---|---|---|---|
+| 1,000,000/s | 126,000/s | 0.85 | 8 s |
+| 300,000/s | 174,000/s | 0.85 | 13 s |
+| 1,000,000/s | 79,000/s | 0.42 | 81 s |
+| 100,000/s among 2,000 members | All settled. The p99 was 5.1 s, and 0.8 s in the last three seconds | 0.92 | 41 s |
+| 60,000/s with 100 validators on `ordinary` | 32% had no result after 5 s, and 8 slots were missed. All processes used 27 cores | 0.22 | 1 s |
+| 220,000/s | All settled, at a p99 of 1.14 s | 0.90 | 1 s |
+
+So goodput in an overload was 56% to 79% of what the last run sustained, apart from the disturbed run, where the aim is 90%. The cause is not measured. The earlier runs touched new memory, which is slow on these machines, and
+`bench` holds 17 million unsent trades at the highest rate. The backlog could also reach 1.5 million confirmations, more than the store holds, so the reserve has since been capped. The run on `ordinary` was 6 s behind from its
+first second, with links at a quarter of their rate, so it was probably short of CPU.
+
 ## Wrong guesses
 
 - Pending confirmations were expected to need a new structure. `cargo run --release -p hinterland-ledger --example replay /100/100000` shows 2.64 µs per trade with delayed counterparts and 2.31 without.

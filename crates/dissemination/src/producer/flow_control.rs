@@ -144,11 +144,14 @@ impl Producer {
         let own_size = self.pool.get_producer_size(self.stream.id.producer);
         let signer_share = backlog_limit / 2 / (self.pool.count_signers() + 1);
         let signer_size = self.pool.get_signer_size(signer);
+        // A larger reserve would not fit into the store beside the largest backlog.
+        let reserve =
+            (backlog_limit / 2).min(context.chain.parameters().max_block_size as usize / 4);
         let is_below = |limit| self.pool.size() < limit || own_size < limit / producer_count;
         let has_space = is_below(backlog_limit)
             || (signer_size + get_size(batch) <= signer_share && own_size < 2 * backlog_limit)
-            || (signer_size < signer_share && is_below(backlog_limit * 9 / 8))
-            || (is_below(backlog_limit * 3 / 2) && self.unmatched.is_mostly_matched(batch));
+            || (signer_size < signer_share && is_below(backlog_limit + reserve / 4))
+            || (is_below(backlog_limit + reserve) && self.unmatched.is_mostly_matched(batch));
         // Other streams may hold forgeries in the signer's name, so they never stop it entirely.
         let signer_limit = self.get_signer_backlog_limit(context);
         let own_signer_size = self.pool.get_streamed_size(self.stream.id.producer, signer);
