@@ -9,8 +9,9 @@ use hinterland_devnet::Signal;
 
 use crate::harness::{Workspace, wait_for_value};
 
-/// The fsync of the first block that contains this `trade_id` fails.
-pub const MARKED_TRADE_ID: &str = "marked-for-eio";
+/// The fsync of the first block that contains this `trade_id` fails. The log packs the
+/// characters of an id without dots, which hides it from the library.
+pub const MARKED_TRADE_ID: &str = "marked.for.eio";
 
 /// Compiles the file `<name>.c` of this directory.
 pub fn compile_library(workspace: &Workspace, name: &str) -> PathBuf {

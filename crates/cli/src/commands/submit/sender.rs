@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use hinterland_client::{ChainReader, Client, ReadError, Resolution, Updates};
+use hinterland_client::{ChainReader, Client, ReadError, Resolution, SubmitError, Updates};
 use hinterland_trade_import::TradeList;
 use hinterland_types::{Intent, Name, Outcome};
 use tokio::sync::mpsc;
@@ -53,7 +53,8 @@ impl<'a> FileSender<'a> {
                 if self.statuses[next_index].outcome.is_none() {
                     let trade = self.trades.get_trade(next_index);
                     if let Err(error) = submitter.submit(trade, next_index as u64) {
-                        eprintln!("error: {unsent_count} trades are not sent: {error}");
+                        let cause = describe_error(client, error);
+                        eprintln!("error: {unsent_count} trades are not sent: {cause}");
                         trade_count -= std::mem::take(&mut unsent_count) as u64;
                         break;
                     }
@@ -72,8 +73,7 @@ impl<'a> FileSender<'a> {
                 cause = client.wait_until_stopped() => match receiver.try_recv() {
                     Ok(updates) => updates,
                     Err(_) => {
-                        let contradiction = client.reader().find_contradiction();
-                        eprintln!("error: {}", contradiction.map_or(cause.to_string(), |c| c.to_string()));
+                        eprintln!("error: {}", describe_error(client, cause));
                         // A rotation cancels the pending confirmations, and a restore may lose them.
                         for status in &mut self.statuses {
                             status.outcome.take_if(|outcome| *outcome == Outcome::Pending);
@@ -164,4 +164,9 @@ impl<'a> FileSender<'a> {
         self.unanswered_count -= usize::from(!std::mem::replace(&mut status.has_answer, true));
         status
     }
+}
+
+/// A contradiction of the trust file is the more exact cause of a stop.
+fn describe_error(client: &Client, error: SubmitError) -> String {
+    client.reader().find_contradiction().map_or(error.to_string(), |cause| cause.to_string())
 }
