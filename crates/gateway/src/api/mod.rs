@@ -2,6 +2,7 @@
 
 mod accounts;
 mod admission;
+mod cancellations;
 mod csv;
 mod error;
 mod extract;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::SharedState;
+use super::cancellations::mark_cancelled_submissions;
 use super::error::{ApiResult, ErrorCode};
 use super::extract::{Path, Query, ReadPermit};
 use super::writes::create_wait;
@@ -21,6 +22,7 @@ const MAX_PAGE_LENGTH: u32 = 10_000;
 pub struct ListParameters {
     /// The `id` of the previous page's last submission.
     after_id: Option<u64>,
+    /// `settled` also selects the submissions that are `cancelled`, which is no filter of its own.
     status: Option<Status>,
     /// By default 1,000, and at most 10,000.
     limit: Option<u32>,
@@ -56,9 +58,16 @@ pub async fn list_submissions(
         let message = format!("limit {limit} must be from 1 to {MAX_PAGE_LENGTH}");
         return Err(ErrorCode::InvalidRequest.with_message(message));
     }
+    if status == Some(Status::Cancelled) {
+        let message = "status=cancelled is no filter; status=settled includes those submissions";
+        return Err(ErrorCode::InvalidRequest.with_message(message));
+    }
     let outbox = state.get_outbox()?;
+    let start_height = state.reader.get_verified_height();
     let read = outbox.read_store(move |s| s.list_submissions(after_id.unwrap_or(0), status, limit));
-    Ok(Json(SubmissionList { submissions: read.await? }))
+    let mut submissions = read.await?;
+    mark_cancelled_submissions(&state.reader, start_height, &mut submissions).await?;
+    Ok(Json(SubmissionList { submissions }))
 }
 
 /// Returns one submission.
@@ -72,7 +81,9 @@ pub async fn get_submission(
     Query(WaitParameters { wait, timeout_s }): Query<WaitParameters>,
 ) -> ApiResult<Json<Submission>> {
     let wait = create_wait(wait.unwrap_or(WaitCondition::Accepted), timeout_s)?;
-    let submission = state.get_outbox()?.wait_for_submission(id, wait).await?;
+    let start_height = state.reader.get_verified_height();
+    let mut submission = state.get_outbox()?.wait_for_submission(id, wait).await?;
+    mark_cancelled_submissions(&state.reader, start_height, submission.as_mut_slice()).await?;
     let create_error = || ErrorCode::NotFound.with_message(format!("submission {id} is unknown"));
     submission.map(Json).ok_or_else(create_error)
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::SharedState;
+use super::cancellations::{mark_cancelled_rows, mark_cancelled_submissions};
 use super::error::{ApiResult, ErrorCode};
 use super::extract::{Body, Query, ReadPermit};
 use crate::mirror::ResultRow;
@@ -68,10 +69,12 @@ pub async fn get_trade(
             (status, Some(found.height), Some(found.trade))
         }
     };
-    let submissions = match &state.outbox {
+    let mut submissions = match &state.outbox {
         Some(outbox) => outbox.read_store(move |store| store.list_history(&identity)).await?,
         None => Vec::new(),
     };
+    let verified_height = state.reader.get_verified_height();
+    mark_cancelled_submissions(&state.reader, verified_height, &mut submissions).await?;
     Ok(Json(TradeResponse { status, height, trade, submissions }))
 }
 
@@ -101,7 +104,8 @@ pub async fn list_results(
     Query(ResultParameters { trade_id }): Query<ResultParameters>,
 ) -> ApiResult<Json<ResultList>> {
     let height = state.mirror.get_status().height.unwrap_or(Height(0));
-    let results = state.mirror.list_results(trade_id.as_ref(), MAX_LISTED_RESULTS).await?;
+    let mut results = state.mirror.list_results(trade_id.as_ref(), MAX_LISTED_RESULTS).await?;
+    mark_cancelled_rows(&state.reader, &mut results).await?;
     Ok(Json(ResultList { height, results }))
 }
 

@@ -10,6 +10,7 @@ use hinterland_types::{Directory, Intent, Name, Timestamp, Trade, TradeId, Trade
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::cancellations::mark_cancelled_submissions;
 use super::csv::CsvOptions;
 use super::error::{ApiResult, ErrorCode};
 use super::extract::{Body, Query, Trader};
@@ -238,7 +239,9 @@ async fn accept_trades(
         result.map_err(|message| ErrorCode::InvalidRequest.with_message(message))?;
     }
     let options = RequestOptions { allow_id_reuse: allow_id_reuse == Some(true), idempotency_key };
-    let submissions = outbox.accept_trades(trades, intent, options, wait).await?;
+    let start_height = state.reader.get_verified_height();
+    let mut submissions = outbox.accept_trades(trades, intent, options, wait).await?;
+    mark_cancelled_submissions(&state.reader, start_height, &mut submissions).await?;
     let has_open = submissions.iter().any(|submission| submission.status.is_open());
     Ok((if has_open { StatusCode::ACCEPTED } else { StatusCode::OK }, submissions))
 }

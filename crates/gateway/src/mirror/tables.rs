@@ -93,15 +93,15 @@ pub struct ForeignDatabase {
 /// A row of the table `results`.
 #[derive(Serialize, ToSchema)]
 pub struct ResultRow {
-    height: Height,
-    leaf_index: u32,
+    pub height: Height,
+    pub leaf_index: u32,
     block_time: DateTime,
     /// `settled`, `credit_rejected`, `expired` or `withdrawn`.
-    result: String,
+    pub result: String,
     submitter: Name,
-    trade: Trade,
+    pub trade: Trade,
     /// The block in which the operators have cancelled a settled trade.
-    cancellation_height: Option<Height>,
+    pub cancellation_height: Option<Height>,
 }
 
 /// Creates or migrates the tables, which must belong to `member` on `chain_id`, and returns their cursor.
@@ -298,12 +298,7 @@ pub async fn list_results(
     let source =
         format!("results {condition} ORDER BY height DESC, leaf_index DESC LIMIT {max_count}");
     let parameters = Vec::from_iter(trade_id.map(TradeId::as_str));
-    let cancellation_height = Plain(
-        "(SELECT cancellations.height FROM cancellations \
-         WHERE result_height = results.height AND cancellations.leaf_index = results.leaf_index)",
-    );
-    let columns = [RESULTS.columns, &[cancellation_height]].concat();
-    let rows = database.select_rows(&columns, &source, &parameters).await?;
+    let rows = database.select_rows(RESULTS.columns, &source, &parameters).await?;
     rows.into_iter().map(parse_result).collect()
 }
 
@@ -324,6 +319,6 @@ fn parse_result(mut row: TextRow) -> Result<ResultRow> {
             quantity_mwh: row.parse_next()?,
             price_per_mwh: row.parse_next()?,
         },
-        cancellation_height: row.parse_optional()?.map(Height),
+        cancellation_height: None,
     })
 }

@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hinterland_client::{ChainReader, Client};
-use hinterland_types::{Height, Intent, MAX_BATCH_LIFETIME, Name, Timestamp, Trade, TradeIdentity};
+use hinterland_types::{
+    Height, Intent, MAX_BATCH_LIFETIME, Name, ResultLocation, Timestamp, Trade, TradeIdentity,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -166,9 +168,12 @@ impl Outbox {
         let mut submissions = reply_receiver.await.map_err(|_| OutboxError::Stopped)??;
         // The channel closes when each submission meets the condition.
         let apply_updates = async {
-            while let Some(Update { index, status, height, trade }) = update_receiver.recv().await {
+            while let Some(Update { index, status, location, trade }) = update_receiver.recv().await
+            {
                 let submission = &mut submissions[index];
-                (submission.status, submission.height) = (status, height);
+                submission.status = status;
+                submission.height = location.map(ResultLocation::height);
+                submission.leaf_index = location.map(|location| location.leaf_index);
                 if let Some(trade) = trade {
                     submission.trade = *trade;
                 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hinterland_client::ResultHandle;
-use hinterland_types::{IdentityDigest, Intent, Trade};
+use hinterland_types::{IdentityDigest, Intent, ResultLocation, Trade};
 
 use super::submission::{Status, Submission, SubmissionId};
 
@@ -43,6 +43,14 @@ pub struct Change {
     pub result: Option<ResultHandle>,
     /// The terms of a withdrawal, which may differ from those at its acceptance.
     pub trade: Option<Box<Trade>>,
+}
+
+impl Change {
+    pub fn find_location(&self) -> Option<ResultLocation> {
+        let (block, index) = self.result.as_ref()?.get_source();
+        let leaf_index = block.results()[index].leaf_index;
+        Some(ResultLocation { height: block.header().height, leaf_index })
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -24,7 +24,7 @@ const MAX_PROOF_RESULTS: usize = 1_000;
 const INTENT_NAMES: [(Intent, &str); 3] =
     [(Intent::Confirm, "confirm"), (Intent::Replace, "replace"), (Intent::Withdraw, "withdraw")];
 const SELECT: &str = "SELECT id, status, height, intent, trade, accepted_at_ms, allow_id_reuse, \
-                      idempotency_key FROM submissions";
+                      idempotency_key, leaf_index FROM submissions";
 
 pub struct Store(Connection);
 
@@ -81,7 +81,16 @@ impl Store {
             accepted_at.0 as i64,
         ])?;
         let (status, accepted_at) = (Status::Accepted, DateTime(accepted_at));
-        Ok(Submission { id: id as u64, status, height: None, intent, trade, accepted_at, options })
+        Ok(Submission {
+            id: id as u64,
+            status,
+            height: None,
+            leaf_index: None,
+            intent,
+            trade,
+            accepted_at,
+            options,
+        })
     }
 
     /// Stores `changes`, which follow from the blocks up to `verified_height` of `chain`.
@@ -103,14 +112,14 @@ impl Store {
              recorded_height = ?3, height = ?4, leaf_index = ?5, proof_id = ?6, \
              trade = coalesce(?7, trade) WHERE id = ?1",
         )?;
-        for (Change { id, status, result, trade }, proof_id) in changes.iter().zip(proof_ids) {
-            let source = result.as_ref().map(|result| result.get_source());
+        for (change @ Change { id, status, trade, .. }, proof_id) in changes.iter().zip(proof_ids) {
+            let location = change.find_location();
             statement.execute(params![
                 *id as i64,
                 status.to_string(),
                 verified_height.0 as i64,
-                result.as_ref().map(|result| result.height().0 as i64),
-                source.map(|(block, index)| block.results()[index].leaf_index),
+                location.map(|location| location.height().0 as i64),
+                location.map(|location| location.leaf_index),
                 proof_id,
                 trade.as_deref().map(encode),
             ])?;
@@ -235,6 +244,7 @@ fn read_submission(row: &Row) -> rusqlite::Result<Submission> {
         id: row.get::<_, i64>(0)? as u64,
         status: row.get::<_, Text<_>>(1)?.0,
         height: row.get::<_, Option<i64>>(2)?.map(|height| Height(height as u64)),
+        leaf_index: row.get(8)?,
         intent: intent.ok_or(FromSqlError::InvalidType)?.0,
         trade: borsh::from_slice(row.get_ref(4)?.as_blob()?).map_err(FromSqlError::other)?,
         accepted_at: DateTime(Timestamp(row.get::<_, i64>(5)? as u64)),

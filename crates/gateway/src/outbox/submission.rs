@@ -10,7 +10,8 @@ use utoipa::ToSchema;
 
 pub type SubmissionId = u64;
 
-/// `accepted` and `pending` change later. Every other status is the submission's one result.
+/// `accepted` and `pending` change later. Every other status is the submission's one result, except that
+/// the operators can cancel a settled trade.
 #[derive(Debug, Display, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
@@ -19,6 +20,8 @@ pub enum Status {
     Accepted,
     Pending,
     Settled,
+    /// It has settled, and the operators have since reversed the trade. The outbox stores `Settled`.
+    Cancelled,
     CreditRejected,
     Expired,
     Withdrawn,
@@ -45,7 +48,14 @@ impl Status {
 
     /// Returns whether this is a final result of the ledger, which has a receipt.
     pub fn is_final(self) -> bool {
-        matches!(self, Self::Settled | Self::CreditRejected | Self::Expired | Self::Withdrawn)
+        matches!(
+            self,
+            Self::Settled
+                | Self::Cancelled
+                | Self::CreditRejected
+                | Self::Expired
+                | Self::Withdrawn
+        )
     }
 
     /// Returns whether the ledger has refused the submission, so that another attempt may succeed.
@@ -79,6 +89,8 @@ pub struct Submission {
     pub intent: Intent,
     pub trade: Trade,
     pub accepted_at: DateTime,
+    #[serde(skip)]
+    pub leaf_index: Option<u32>,
     #[serde(skip)]
     pub options: RequestOptions,
 }

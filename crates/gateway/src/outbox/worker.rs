@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use foldhash::HashMap;
 use hinterland_client::ChainReader;
-use hinterland_types::{Height, Intent, Trade};
+use hinterland_types::{Intent, ResultLocation, Trade};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::sequencer::{Answer, Sequencer};
@@ -41,7 +41,7 @@ pub struct Caller {
 pub struct Update {
     pub index: usize,
     pub status: Status,
-    pub height: Option<Height>,
+    pub location: Option<ResultLocation>,
     pub trade: Option<Box<Trade>>,
 }
 
@@ -121,9 +121,9 @@ impl Worker {
         replies.into_iter().for_each(|(reply, caller)| self.send_reply(reply, caller));
         for change in changes {
             let Some(mut watchers) = self.watchers.remove(&change.id) else { continue };
-            let (status, height) = (change.status, change.result.map(|result| result.height()));
+            let (status, location) = (change.status, change.find_location());
             watchers.retain(|&Watcher { index, condition, ref updates }| {
-                let update = Update { index, status, height, trade: change.trade.clone() };
+                let update = Update { index, status, location, trade: change.trade.clone() };
                 updates.send(update).is_ok() && !condition.is_met(status)
             });
             if !watchers.is_empty() {

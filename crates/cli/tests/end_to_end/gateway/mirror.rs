@@ -65,6 +65,22 @@ fn both_databases_hold_each_kind_of_cash_entry_and_keep_text_as_text() {
         |tables: Tables| tables.query_rows("SELECT height, leaf_index FROM results ORDER BY 1, 2");
     assert_eq!(list_leaves(Tables::Postgresql(&server)), list_leaves(Tables::Sqlite(&buyer)));
     assert!(buyer.api.get_json("/v1/results")["results"][1]["cancellation_height"].is_u64());
+    // The agent repeats its request, and the buyer sends the terms for the first time.
+    let identity = format_identity("%C3%A9%22%5Ct");
+    for api in [&agent.api, &buyer.api] {
+        let submission = api.send_request("POST", "/v1/trades", &trades[3], 200);
+        assert_eq!(submission["status"], "cancelled");
+        assert_eq!(api.get_json(&format!("/v1/submissions/{}", submission["id"])), submission);
+        assert_eq!(api.get_json(&format!("/v1/trades?{identity}"))["submissions"][0], submission);
+        let withdrawal =
+            api.send_request("DELETE", &format!("/v1/trades?{identity}"), &json!(null), 200);
+        assert_eq!(withdrawal["status"], "cancelled");
+    }
+    assert_eq!(
+        agent.api.list_statuses(),
+        ["settled", "settled", "settled", "cancelled", "cancelled"]
+    );
+    assert!(agent.api.get_json("/v1/results")["results"][0]["cancellation_height"].is_u64());
     auditor.api.send_request("POST", "/v1/trades", &trades[0], 403);
 
     let mut other = Gateway::start(&workspace, "utility-001", &server.format_arguments());

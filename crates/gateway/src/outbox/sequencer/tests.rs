@@ -17,6 +17,7 @@ fn create_history(requests: &[(Intent, i64, Status)]) -> Vec<Submission> {
         id,
         status,
         height: None,
+        leaf_index: None,
         intent,
         trade: Trade { price_per_mwh: Price(price), ..trade.clone() },
         accepted_at: DateTime(Timestamp(0)),
