@@ -96,7 +96,7 @@ def test_import_reads_the_same_payment_as_another_parser(cleared_devnet, tmp_pat
         [obligation] = client.get_book().obligations
     text = STATEMENT.format(reference=obligation.reference)
     (tmp_path / "statement.xml").write_text(text)
-    session = ["--dir", cleared_devnet.directory, "--as", "auditor"]
+    session = ["--dir", cleared_devnet.directory, "--as", "auditor", "--house-iban", "DE89370400440532013000"]
     run_command("import-statement", *session, "--output", tmp_path / "proposal", tmp_path / "statement.xml")
     [row] = cleared_devnet.read_json(tmp_path / "proposal/payments-001.json")["transaction"]["action"]["payments"]
     [expected] = Camt053Parser(text.encode()).get_transactions()

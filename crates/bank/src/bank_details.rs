@@ -61,6 +61,13 @@ impl FromStr for Iban {
     }
 }
 
+impl Iban {
+    /// Returns whether `account` is this IBAN, or the national account number (BBAN) within it.
+    pub(crate) fn matches_account(&self, account: &str) -> bool {
+        [&self.0, &self.0[4..]].contains(&normalize_code(account).as_str())
+    }
+}
+
 impl FromStr for Bic {
     type Err = Error;
 

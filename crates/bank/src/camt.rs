@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use hinterland_types::{Amount, MAX_PAYMENT_AMOUNT, PaymentDirection};
 use roxmltree::{Document, Node};
 
-use crate::format_amount;
+use crate::{Iban, format_amount};
 
 /// What banks write in place of a reference that they lack.
 const PLACEHOLDERS: [&str; 3] = ["NONREF", "NOTPROVIDED", "NOT PROVIDED"];
@@ -32,7 +32,9 @@ pub struct BankTransaction {
 }
 
 /// Returns the transactions in the order of the file. An error names the entry.
-pub fn parse_statement(bytes: &[u8]) -> Result<Vec<BankTransaction>> {
+///
+/// The file must report on the account `house_iban`. Its entries for other accounts are excluded.
+pub fn parse_statement(bytes: &[u8], house_iban: &Iban) -> Result<Vec<BankTransaction>> {
     let text = encoding_rs::UTF_8.decode(bytes).0;
     let document = Document::parse(text.trim_start())
         .map_err(|error| anyhow!("it is not well-formed XML: {error}"))?;
@@ -44,21 +46,37 @@ pub fn parse_statement(bytes: &[u8]) -> Result<Vec<BankTransaction>> {
         )
     }));
     ensure!(!reports.is_empty(), "it holds no statement (camt.053) and no notification (camt.054)");
-    let mut transactions = Vec::new();
-    for (entry, entry_number) in
-        reports.iter().flat_map(|&report| list_nodes(report, "Ntry")).zip(1..)
-    {
-        transactions.extend(parse_entry(entry, entry_number).with_context(|| {
-            format!(
-                "entry {entry_number} in line {}",
-                document.text_pos_at(entry.range().start).row
-            )
-        })?);
+    let (mut transactions, mut other_accounts) = (Vec::new(), Vec::new());
+    let mut entry_numbers = 1..;
+    for &report in &reports {
+        let get_line = |node: Node| document.text_pos_at(node.range().start).row;
+        let account = find_text(report, &["Acct/Id/IBAN", "Acct/Id/Othr/Id"]);
+        let account = account.with_context(|| {
+            format!("the statement in line {} has no Acct/Id", get_line(report))
+        })?;
+        let other_account = Some(account).filter(|account| !house_iban.matches_account(account));
+        for (entry, entry_number) in list_nodes(report, "Ntry").into_iter().zip(&mut entry_numbers)
+        {
+            let parts = parse_entry(entry, entry_number, other_account.as_deref())
+                .with_context(|| format!("entry {entry_number} in line {}", get_line(entry)))?;
+            transactions.extend(parts);
+        }
+        other_accounts.extend(other_account);
     }
+    ensure!(
+        other_accounts.len() < reports.len(),
+        "it is for the account {:?}, and --house-iban is {}",
+        other_accounts[0],
+        house_iban.0
+    );
     Ok(transactions)
 }
 
-fn parse_entry(entry: Node, entry_number: usize) -> Result<Vec<BankTransaction>> {
+fn parse_entry(
+    entry: Node,
+    entry_number: usize,
+    other_account: Option<&str>,
+) -> Result<Vec<BankTransaction>> {
     let (amount, currency) = parse_amount(find_node(entry, &["Amt"]).context("it has no Amt")?)?;
     let status = find_text(entry, &["Sts/Cd", "Sts/Prtry", "Sts"]).context("it has no Sts")?;
     let details = list_nodes(entry, "NtryDtls/TxDtls");
@@ -71,7 +89,9 @@ fn parse_entry(entry: Node, entry_number: usize) -> Result<Vec<BankTransaction>>
         currency,
         counterparty: String::new(),
         texts: Vec::new(),
-        exclusion: if status != "BOOK" {
+        exclusion: if let Some(account) = other_account {
+            Some(format!("it is for the account {account}, which is not the house's"))
+        } else if status != "BOOK" {
             Some(format!("its status is {status}, not BOOK"))
         } else if matches!(find_text(entry, &["RvslInd"]).as_deref(), Some("true" | "1")) {
             Some("it reverses an earlier entry".into())
@@ -79,7 +99,29 @@ fn parse_entry(entry: Node, entry_number: usize) -> Result<Vec<BankTransaction>>
             None
         },
     };
+    let parts = details.iter().map(|&detail| parse_part(&whole, detail));
+    let parts: Option<Vec<_>> = parts.collect::<Result<_>>()?;
+    let get_change = |part: &BankTransaction| part.direction.get_cash_change(part.amount).0;
     if details.len() <= 1 {
+        // The texts of one transaction say nothing about the rest of a batch.
+        let batch_counts = Vec::from_iter(
+            list_nodes(entry, "NtryDtls/Btch/NbOfTxs").into_iter().filter_map(get_text),
+        );
+        if batch_counts.len() > 1
+            || batch_counts.iter().any(|count| !matches!(count.parse(), Ok(0 | 1)))
+        {
+            let (total, count) = (batch_counts.join(" + "), details.len());
+            whole
+                .exclusion
+                .get_or_insert(format!("it books {total} transactions and lists {count}"));
+        } else if let Some([part]) = parts.as_deref()
+            && get_change(part) != get_change(&whole)
+        {
+            let (part_amount, total) = (format_amount(part.amount), format_amount(amount));
+            whole.exclusion.get_or_insert(format!(
+                "its transaction of {part_amount} does not add up to {total}"
+            ));
+        }
         whole.texts.extend(find_text(entry, &["AddtlNtryInf"]));
         if let Some(&detail) = details.first() {
             whole.bank_reference =
@@ -88,9 +130,6 @@ fn parse_entry(entry: Node, entry_number: usize) -> Result<Vec<BankTransaction>>
         }
         return Ok(vec![whole]);
     }
-    let parts = details.iter().map(|&detail| parse_part(&whole, detail));
-    let parts: Option<Vec<_>> = parts.collect::<Result<_>>()?;
-    let get_change = |part: &BankTransaction| part.direction.get_cash_change(part.amount).0;
     match parts.filter(|parts| parts.iter().map(get_change).sum::<i128>() == get_change(&whole)) {
         Some(mut parts) => {
             let mut references =

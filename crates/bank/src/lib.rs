@@ -14,7 +14,7 @@ use hinterland_types::{Amount, CENT};
 pub use self::bank_details::{BankAccount, Bic, HolderName, Iban, parse_bank_details};
 pub use self::camt::{BankTransaction, parse_statement};
 pub use self::cycle_csv::write_cycle_csv;
-pub use self::matching::{ObligationIndex, split_into_actions};
+pub use self::matching::{ObligationIndex, UnmatchedTransaction, split_into_actions};
 pub use self::pain::{PayoutOrder, write_payout_order};
 pub use self::payment_csv::{
     PaymentFileOptions, parse_payments, parse_transfers, write_unmatched_csv,

@@ -10,7 +10,14 @@ use hinterland_types::{
     ObligationReference, PaymentRow, encode,
 };
 
-use crate::BankTransaction;
+use crate::{BankTransaction, format_amount};
+
+/// A transaction that pays no obligation. Its `bank_reference` is unique within its entry.
+#[derive(Debug)]
+pub struct UnmatchedTransaction {
+    pub transaction: BankTransaction,
+    pub reason: String,
+}
 
 /// What the references of a chain's obligations denote.
 pub struct ObligationIndex<'a> {
@@ -26,32 +33,32 @@ impl ObligationIndex<'_> {
     /// Returns the payment of each of one file's `transactions`, or else why it has none.
     pub fn match_transactions(
         &self,
-        transactions: &[BankTransaction],
-    ) -> Vec<Result<PaymentRow, String>> {
+        transactions: Vec<BankTransaction>,
+    ) -> Vec<Result<PaymentRow, UnmatchedTransaction>> {
         let mut occurrence_counts = HashMap::new();
-        let match_transaction = |transaction: &BankTransaction| {
-            let (obligation, participant, cycle) = self.find_obligation(transaction)?;
-            let mut reference =
-                transaction.bank_reference.clone().ok_or("it has no AcctSvcrRef")?;
-            if transaction.shares_reference {
-                // Unlike an index, this does not depend on the order of the entry's transactions.
-                let ObligationReference { cycle_number, participant_index, .. } = obligation;
-                reference += &format!("/{cycle_number}-{participant_index}");
+        let mut results = Vec::new();
+        for mut transaction in transactions {
+            let obligation = self.find_obligation(&transaction);
+            if transaction.shares_reference
+                && let Some(reference) = &mut transaction.bank_reference
+            {
+                // Unlike an index, the suffix does not depend on the order of the entry's transactions.
+                *reference += &match obligation {
+                    Ok((ObligationReference { cycle_number, participant_index, .. }, ..)) => {
+                        format!("/{cycle_number}-{participant_index}")
+                    }
+                    Err(_) => format!("/{}", format_amount(transaction.amount)),
+                };
                 let key = (transaction.entry_number, reference.clone());
                 let count =
                     occurrence_counts.entry(key).and_modify(|count| *count += 1).or_insert(1);
-                reference += &format!("-{count}");
+                *reference += &format!("-{count}");
             }
-            let row = PaymentRow {
-                participant,
-                direction: transaction.direction,
-                amount: transaction.amount,
-                reference: reference.parse().map_err(|error| format!("AcctSvcrRef: {error}"))?,
-                cycle: Some(cycle),
-            };
-            row.check_values().map(|()| row).map_err(|error| error.to_string())
-        };
-        transactions.iter().map(match_transaction).collect()
+            let row = obligation
+                .and_then(|(_, participant, cycle)| create_row(&transaction, participant, cycle));
+            results.push(row.map_err(|reason| UnmatchedTransaction { transaction, reason }));
+        }
+        results
     }
 
     /// Returns the reference that `transaction` quotes, with its participant and its cycle.
@@ -80,6 +87,22 @@ impl ObligationIndex<'_> {
             None => Err(format!("reference {reference} is not of this chain")),
         }
     }
+}
+
+fn create_row(
+    transaction: &BankTransaction,
+    participant: Name,
+    cycle: Name,
+) -> Result<PaymentRow, String> {
+    let reference = transaction.bank_reference.as_ref().ok_or("it has no AcctSvcrRef")?;
+    let row = PaymentRow {
+        participant,
+        direction: transaction.direction,
+        amount: transaction.amount,
+        reference: reference.parse().map_err(|error| format!("AcctSvcrRef: {error}"))?,
+        cycle: Some(cycle),
+    };
+    row.check_values().map(|()| row).map_err(|error| error.to_string())
 }
 
 /// Payers and banks insert spaces and change the letter case.

@@ -1,5 +1,6 @@
 //! Tables of payments and transfers. The list of unmatched bank entries is one of payments, once it names the participants.
 
+use std::collections::HashMap;
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,7 +9,7 @@ use hinterland_trade_import::{DecimalMark, NumberFormat, is_scientific_notation,
 use hinterland_types::{Name, PaymentDirection, PaymentRow, TransferRow};
 
 use crate::table::Table;
-use crate::{BankTransaction, format_amount};
+use crate::{UnmatchedTransaction, format_amount};
 
 const COLUMNS: [&str; 6] = ["participant", "direction", "amount", "reference", "cycle", "currency"];
 
@@ -57,13 +58,25 @@ pub fn parse_payments(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec<
         row.check_values()?;
         Ok(row)
     };
-    table.convert_rows(parse_row)
+    let rows = table.convert_rows(parse_row)?;
+    // The ledger would report the second of two equal payments as `already_recorded`.
+    let mut row_numbers = HashMap::new();
+    for (PaymentRow { reference, .. }, (number, _)) in rows.iter().zip(&table.rows) {
+        let key = String::from_iter(reference.as_str().split_whitespace()).to_lowercase();
+        if let Some(earlier_number) = row_numbers.insert(key, number) {
+            bail!(
+                "rows {earlier_number} and {number} have the reference {:?}; delete one, or add a suffix if they are two payments",
+                reference.as_str()
+            );
+        }
+    }
+    Ok(rows)
 }
 
-/// Each item is the name of a file, one of its transactions, and why that has no payment.
+/// Each item is the name of a file and one of its transactions.
 pub fn write_unmatched_csv(
     output: impl Write,
-    unmatched: &[(String, BankTransaction, String)],
+    unmatched: &[(String, UnmatchedTransaction)],
 ) -> Result<()> {
     let mut writer = csv::Writer::from_writer(output);
     writer.write_record(COLUMNS.iter().chain(&[
@@ -73,7 +86,7 @@ pub fn write_unmatched_csv(
         "file",
         "entry",
     ]))?;
-    for (file, transaction, reason) in unmatched {
+    for (file, UnmatchedTransaction { transaction, reason }) in unmatched {
         let cells = [
             "",
             &transaction.direction.to_string(),

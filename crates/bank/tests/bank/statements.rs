@@ -3,10 +3,17 @@ use hinterland_types::testing::get_utility_name;
 
 use super::*;
 
+const HOUSE_IBAN: &str = "DE89370400440532013000";
+
+fn parse_text(text: &str) -> anyhow::Result<Vec<BankTransaction>> {
+    parse_statement(text.as_bytes(), &HOUSE_IBAN.parse().unwrap())
+}
+
 fn wrap_entries(entries: &str) -> String {
     let namespace = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08";
     format!(
-        "<Document xmlns=\"{namespace}\"><BkToCstmrStmt><Stmt>\n{entries}</Stmt></BkToCstmrStmt></Document>"
+        "<Document xmlns=\"{namespace}\"><BkToCstmrStmt><Stmt>\
+         <Acct><Id><IBAN>{HOUSE_IBAN}</IBAN></Id></Acct>\n{entries}</Stmt></BkToCstmrStmt></Document>"
     )
 }
 
@@ -22,14 +29,26 @@ fn create_remittance(text: impl std::fmt::Display) -> String {
     format!("<RmtInf><Ustrd>{text}</Ustrd></RmtInf>")
 }
 
-/// Describes each transaction's payment, or else why it has none.
-fn import_statement(text: &str) -> Vec<String> {
+fn match_statement(text: &str) -> Vec<Result<PaymentRow, UnmatchedTransaction>> {
     let index = ObligationIndex {
         chain_id: CHAIN_ID,
         currency: Currency::default(),
         participants: &[0, 1].map(get_utility_name),
         cycles: &[create_cycle()],
     };
+    index.match_transactions(parse_text(text).unwrap())
+}
+
+fn format_unmatched_csv(text: &str) -> String {
+    let unmatched = match_statement(text).into_iter().filter_map(Result::err);
+    let mut output = Vec::new();
+    write_unmatched_csv(&mut output, &Vec::from_iter(unmatched.map(|item| ("a.xml".into(), item))))
+        .unwrap();
+    String::from_utf8(output).unwrap()
+}
+
+/// Describes each transaction's payment, or else why it has none.
+fn import_statement(text: &str) -> Vec<String> {
     let describe_row = |PaymentRow { participant, direction, amount, reference, cycle }| {
         format!(
             "{direction} {participant} {} {reference} {}",
@@ -37,8 +56,11 @@ fn import_statement(text: &str) -> Vec<String> {
             cycle.unwrap()
         )
     };
-    let results = index.match_transactions(&parse_statement(text.as_bytes()).unwrap());
-    results.into_iter().map(|result| result.map_or_else(|reason| reason, describe_row)).collect()
+    let results = match_statement(text);
+    results
+        .into_iter()
+        .map(|result| result.map_or_else(|unmatched| unmatched.reason, describe_row))
+        .collect()
 }
 
 #[test]
@@ -48,6 +70,8 @@ fn reference_is_found_wherever_and_however_a_bank_writes_it() {
     for details in [
         create_remittance(format!("power, ref. {} thanks", reference.to_lowercase())),
         create_remittance(format!("{start} </Ustrd><Ustrd>{end}")),
+        format!("<Amt Ccy='EUR'>10.50</Amt>{}", create_remittance(&reference)),
+        format!("<Amt Ccy='USD'>12</Amt>{}", create_remittance(&reference)),
         format!("<RmtInf><Strd><CdtrRefInf><Ref>{start} {end}</Ref></CdtrRefInf></Strd></RmtInf>"),
         format!(
             "<Refs><EndToEndId>{reference}</EndToEndId></Refs>{}",
@@ -79,6 +103,12 @@ fn entry_that_is_no_certain_payment_is_unmatched_with_its_reason() {
         ("BOOK", "PDNG", "its status is PDNG"),
         ("<Sts>", "<RvslInd>true</RvslInd><Sts>", "it reverses"),
         ("<RmtInf>", "<RtrInf/><RmtInf>", "it returns"),
+        (
+            "<TxDtls>",
+            "<Btch><NbOfTxs>2</NbOfTxs></Btch><TxDtls>",
+            "it books 2 transactions and lists 1",
+        ),
+        ("<RmtInf>", "<Amt Ccy='EUR'>1</Amt><RmtInf>", "of 1.00 does not add up to 10.50"),
         ("EUR", "USD", "its currency is USD"),
         (">B1<", ">NONREF<", "no AcctSvcrRef"),
         ("10.50", "10.505", "whole cents"),
@@ -134,10 +164,12 @@ fn bad_file_gets_an_error_that_names_the_entry() {
             format!("<!DOCTYPE d [<!ENTITY e \"x\">]>{}", wrap_entries(&valid)),
             "not well-formed XML",
         ),
+        (wrap_entries(&valid).replace("DE89", "DE90"), "it is for the account \"DE90"),
+        (wrap_entries(&valid).replace("Acct>", "Other>"), "in line 1 has no Acct/Id"),
         (nested, "not well-formed XML"),
         (wrap_entries(&valid).replace("BkToCstmrStmt", "BkToCstmrAcctRpt"), "no statement"),
     ] {
-        let error = format!("{:#}", parse_statement(text.as_bytes()).unwrap_err());
+        let error = format!("{:#}", parse_text(&text).unwrap_err());
         assert!(error.contains(expected), "{error}");
     }
 }
@@ -146,17 +178,39 @@ fn bad_file_gets_an_error_that_names_the_entry() {
 fn unmatched_entry_becomes_a_payment_once_it_names_a_participant() {
     let text =
         wrap_entries(&create_entry("7", &[create_remittance("=1+1;=2")])).replace(">B1<", ">-B1<");
-    let transaction = parse_statement(text.as_bytes()).unwrap().remove(0);
-    let mut output = Vec::new();
-    write_unmatched_csv(&mut output, &[("a.xml".into(), transaction, "why".into())]).unwrap();
-    let table = String::from_utf8(output).unwrap();
+    let table = format_unmatched_csv(&text);
     assert!(
-        table.ends_with("\n,from_participant,7.00,'-B1,,EUR,why,,'=1+1 =2,a.xml,1\n"),
+        table.ends_with("\n,from_participant,7.00,'-B1,,EUR,it quotes no valid reference of an obligation,,'=1+1 =2,a.xml,1\n"),
         "{table}"
     );
     let rows =
         parse_payments(table.replace("\n,", "\nu,").as_bytes(), &Default::default()).unwrap();
     assert_eq!((rows[0].reference.as_str(), rows[0].amount), ("-B1", parse_amount("7")));
+}
+
+#[test]
+fn unmatched_transactions_of_one_entry_get_distinct_references() {
+    let parts = [5, 1, 5].map(|amount| format!("<Amt Ccy='EUR'>{amount}</Amt>"));
+    let table =
+        format_unmatched_csv(&wrap_entries(&create_entry("11", &parts))).replace("\n,", "\nu,");
+    let rows = parse_payments(table.as_bytes(), &Default::default()).unwrap();
+    let references = Vec::from_iter(rows.iter().map(|row| row.reference.as_str()));
+    assert_eq!(references, ["B1/5.00-1", "B1/1.00-1", "B1/5.00-2"]);
+    let repeated = table.replace("B1/5.00-2", "b1/5.00-1");
+    let error = parse_payments(repeated.as_bytes(), &Default::default()).unwrap_err();
+    assert!(error.to_string().starts_with("rows 2 and 4 have the reference"), "{error}");
+}
+
+#[test]
+fn only_entries_of_the_house_account_are_payments() {
+    let entry = create_entry("1", &[create_remittance(get_reference(1))]);
+    let text = wrap_entries(&format!(
+        "{entry}</Stmt><Stmt><Acct><Id><IBAN>NL91ABNA0417164300</IBAN></Id></Acct>{entry}</Stmt>\
+         <Stmt><Acct><Id><Othr><Id>37040044 0532013000</Id></Othr></Id></Acct>{entry}"
+    ));
+    let payment = "from_participant utility-001 1.00 B1 monday";
+    let reason = "it is for the account NL91ABNA0417164300, which is not the house's";
+    assert_eq!(import_statement(&text), [payment, reason, payment]);
 }
 
 #[test]

@@ -1,7 +1,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use hinterland_bank::{ObligationIndex, parse_statement, split_into_actions, write_unmatched_csv};
+use hinterland_bank::{
+    Iban, ObligationIndex, parse_statement, split_into_actions, write_unmatched_csv,
+};
 use hinterland_provisioning::files::{SECRET_MODE, create_json, create_private_directory};
 use hinterland_provisioning::output_file::OutputTarget;
 use hinterland_trade_import::read_trade_bytes;
@@ -18,6 +20,9 @@ use crate::terminal::print_line;
 pub struct Args {
     #[command(flatten)]
     session: SessionArgs,
+    /// The house's bank account, which each file must be for
+    #[arg(long, value_name = "IBAN")]
+    house_iban: Iban,
     /// A new or empty directory
     #[arg(long, value_name = "OUTPUT_DIRECTORY")]
     output: PathBuf,
@@ -25,9 +30,10 @@ pub struct Args {
     files: Vec<PathBuf>,
 }
 
-pub fn run(Args { session, output, files }: Args) -> Result<()> {
+pub fn run(Args { session, house_iban, output, files }: Args) -> Result<()> {
     let read_file = |path: &PathBuf| {
-        let transactions = read_trade_bytes(path).and_then(|bytes| parse_statement(&bytes));
+        let transactions =
+            read_trade_bytes(path).and_then(|bytes| parse_statement(&bytes, &house_iban));
         transactions.with_context(|| format!("cannot use {}", path.display()))
     };
     let statements = files.iter().map(read_file).collect::<Result<Vec<_>>>()?;
@@ -45,12 +51,10 @@ pub fn run(Args { session, output, files }: Args) -> Result<()> {
     };
     let (mut rows, mut unmatched) = (Vec::new(), Vec::new());
     for (path, transactions) in files.iter().zip(statements) {
-        for (result, transaction) in
-            index.match_transactions(&transactions).into_iter().zip(transactions)
-        {
+        for result in index.match_transactions(transactions) {
             match result {
                 Ok(row) => rows.push(row),
-                Err(reason) => unmatched.push((path.display().to_string(), transaction, reason)),
+                Err(transaction) => unmatched.push((path.display().to_string(), transaction)),
             }
         }
     }

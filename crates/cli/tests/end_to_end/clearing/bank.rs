@@ -47,6 +47,8 @@ impl Bank {
 
     pub fn issue_statement(&mut self) -> String {
         let entries = std::mem::take(&mut self.unreported_entries);
-        format!("<Document><BkToCstmrStmt><Stmt>{entries}</Stmt></BkToCstmrStmt></Document>")
+        format!(
+            "<Document><BkToCstmrStmt><Stmt><Acct><Id><IBAN>DE89370400440532013000</IBAN></Id></Acct>{entries}</Stmt></BkToCstmrStmt></Document>"
+        )
     }
 }

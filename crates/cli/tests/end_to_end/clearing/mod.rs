@@ -52,9 +52,9 @@ fn refused_row_fails_the_command_and_a_bad_statement_writes_nothing() {
     assert!(output.stdout.contains(r#""cash_balance":"5.00000""#), "{output:?}");
     workspace.run_command("headroom --dir net --as utility-001 --participant utility-000", 1);
 
-    workspace.write_file("bad.xml", "<BkToCstmrStmt><Stmt><Ntry/></Stmt></BkToCstmrStmt>");
+    workspace.write_file("bad.xml", "<BkToCstmrStmt><Stmt><Acct><Id><IBAN>DE89370400440532013000</IBAN></Id></Acct><Ntry/></Stmt></BkToCstmrStmt>");
     let output =
-        workspace.run_command("import-statement --dir net --as auditor --output out bad.xml", 1);
+        workspace.run_command("import-statement --dir net --as auditor --house-iban DE89370400440532013000 --output out bad.xml", 1);
     assert!(output.stderr.contains("bad.xml: entry 1 in line 1: it has no Amt"), "{output:?}");
     assert!(!workspace.resolve_path("out").exists());
     let output = workspace.run_command("cycle export --dir net --as auditor monday", 1);

@@ -139,7 +139,7 @@ impl House<'_> {
 
     fn import_statement(&self, cycle: &str, output_directory: &str) -> Output {
         let output = self.run_command(&format!(
-            "import-statement {OPERATOR} --output {output_directory} {cycle}.xml"
+            "import-statement {OPERATOR} --house-iban DE89370400440532013000 --output {output_directory} {cycle}.xml"
         ));
         assert!(output.stdout.contains("0 unmatched"), "{output:?}");
         self.sign_and_submit(&[], "", &format!("{output_directory}/payments-001.json"))
