@@ -22,8 +22,10 @@ The price is that `settled` and "not cancelled" are two reads. The commands, the
 
 ## Who checks the terms
 
-The ledger has no old headers, so it cannot verify the receipt. Each signer's `sign` does, and so does every node that still holds the block. The second check also covers a cancellation that was signed before a restore
-and names a block of the abandoned branch. A node that has pruned the block accepts the operators' word.
+The ledger has no old headers, so it cannot verify the receipt. Each signer's `sign` does, and so does every node that still holds the block. A node that has pruned the block accepts the operators' word.
+
+We first relied on the node's check for a cancellation that was signed before a restore and names an abandoned block. A tester sent one to a node that had pruned that height, and reversed one trade twice. The action
+now names the block's epoch, which the ledger checks, because every restore starts a new one. Refusing on a node without the block would have ended cancellations at any age, and would not bind a faulty producer.
 
 ## Replacements and close-outs
 

@@ -154,6 +154,8 @@ pub enum AdminAction {
     CancelTrade {
         trade: Box<Trade>,
         location: ResultLocation,
+        /// The epoch of the receipt's block. After a restore, `location` alone may denote another result.
+        epoch: Epoch,
         replacement: Option<Box<Trade>>,
     },
     /// Admits a participant that belongs to the clearing house, such as its default fund.

@@ -149,8 +149,8 @@ fn check_action(view: &LedgerView, action: &AdminAction) -> ApiResult<()> {
     })
 }
 
-/// Refuses the cancellation of a trade that this node's blocks contradict, as after a restore. The ledger
-/// cannot check it, and neither can a node that lacks the block.
+/// Refuses the cancellation of a trade that this node's blocks contradict. The ledger cannot check the terms,
+/// and neither can a node that lacks the block.
 async fn check_cancelled_trade(
     state: &ServerState,
     view: &LedgerView,

@@ -102,7 +102,12 @@ async fn book_and_statement_report_a_cancellation_and_a_late_replacement() {
     let sign_cancellation = |trade: &Trade, slot| {
         let replacement = Some(Trade { price_per_mwh: Price(700), ..replacement.clone() }.into());
         fixture.sign_transaction(
-            AdminAction::CancelTrade { trade: trade.clone().into(), location, replacement },
+            AdminAction::CancelTrade {
+                trade: trade.clone().into(),
+                location,
+                epoch: hinterland_types::Epoch(0),
+                replacement,
+            },
             slot,
         )
     };

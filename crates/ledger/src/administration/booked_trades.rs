@@ -6,7 +6,7 @@ use std::iter;
 
 use hinterland_types::TransactionOutcome as Outcome;
 use hinterland_types::{
-    Amount, Cancellation, CancellationDetails, ClearingEvent, Confirmation, DateTime, Hash,
+    Amount, Cancellation, CancellationDetails, ClearingEvent, Confirmation, DateTime, Epoch, Hash,
     HeadEvent, Height, IdentityDigest, Name, Quantity, ResultLocation, Trade, TradeDigests,
     TradeIndexes,
 };
@@ -48,12 +48,17 @@ impl Transition<'_> {
         context: &mut BookingContext,
         trade: &Trade,
         location: ResultLocation,
+        epoch: Epoch,
         replacement: Option<&Trade>,
     ) -> ActionResult {
         let indexes = self.check_terms(trade)?;
         let transaction_location = self.get_transaction_location();
         let height = transaction_location.height();
         require((Height(1)..height).contains(&location.height()), Outcome::InvalidTrade)?;
+        require(
+            self.chain.find_block_epoch(location.height()) == Some(epoch),
+            Outcome::InvalidTrade,
+        )?;
         let record_key = get_cancellation_key(location);
         require(self.records.find_entry(record_key).is_none(), Outcome::AlreadyCancelled)?;
         let replacement = replacement

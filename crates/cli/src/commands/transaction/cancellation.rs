@@ -6,7 +6,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use hinterland_receipts::{ReceiptVerifier, VerifiedReceipt};
 use hinterland_types::{
-    AdminAction, Chain, Name, Outcome, Price, Quantity, QuarterHour, ResultLocation, Trade, TradeId,
+    AdminAction, Chain, Epoch, Name, Outcome, Price, Quantity, QuarterHour, ResultLocation, Trade,
+    TradeId,
 };
 
 #[derive(clap::Args)]
@@ -34,7 +35,7 @@ pub struct CancellationArgs {
 
 impl CancellationArgs {
     pub fn into_action(self, chain: &Arc<Chain>) -> Result<AdminAction> {
-        let (trade, location) = read_settlement(chain, &self.receipt)?;
+        let (trade, location, epoch) = read_settlement(chain, &self.receipt)?;
         let replacement = self.replacement_id.map(|trade_id| Trade {
             trade_id,
             buyer: self.buyer.unwrap_or(trade.buyer),
@@ -48,18 +49,19 @@ impl CancellationArgs {
         Ok(AdminAction::CancelTrade {
             trade: trade.into(),
             location,
+            epoch,
             replacement: replacement.map(Box::new),
         })
     }
 }
 
-fn read_settlement(chain: &Arc<Chain>, path: &Path) -> Result<(Trade, ResultLocation)> {
+fn read_settlement(chain: &Arc<Chain>, path: &Path) -> Result<(Trade, ResultLocation, Epoch)> {
     let verified = ReceiptVerifier::new(chain.clone())?.verify_file(path);
     match verified.with_context(|| format!("cannot use {}", path.display()))? {
         VerifiedReceipt::Trade(receipt) if receipt.result == Outcome::Settled => {
             let location =
                 ResultLocation { height: receipt.height, leaf_index: receipt.leaf_index };
-            Ok((receipt.trade, location))
+            Ok((receipt.trade, location, receipt.finality_proof.header().epoch))
         }
         _ => bail!("{} is not the receipt of a settled trade", path.display()),
     }
@@ -71,11 +73,11 @@ pub fn check_receipts(
     action: &AdminAction,
     receipts: &[PathBuf],
 ) -> Result<()> {
-    let AdminAction::CancelTrade { trade, location, .. } = action else { return Ok(()) };
+    let AdminAction::CancelTrade { trade, location, epoch, .. } = action else { return Ok(()) };
     let settlements =
         receipts.iter().map(|path| read_settlement(chain, path)).collect::<Result<Vec<_>>>()?;
     ensure!(
-        settlements.contains(&(Trade::clone(trade), *location)),
+        settlements.contains(&(Trade::clone(trade), *location, *epoch)),
         "it cancels trade {}, and no --receipt proves that these terms settled at this location",
         trade.to_identity()
     );

@@ -117,3 +117,27 @@ fn refused_replacement_leaves_the_original_settled() {
     let same_id = cancel_trade(&trade, location, Some(&trade));
     assert_eq!(same_id.check_values(), Err(TransactionError::ReusedTradeId));
 }
+
+#[test]
+fn cancellation_of_a_block_that_a_restore_has_abandoned_is_refused() {
+    let mut harness = create_harness(500 * UNIT);
+    let [kept, trade] = [1_000, 2_000].map(|price| harness.create_priced_trade(0, 1, 1_000, price));
+    let kept_location = settle_trade(&mut harness, &kept);
+    harness.fixture = harness.fixture.restore(harness.get_view().block(), Epoch(9));
+    for ledger in [&mut harness.producer, &mut harness.validator, &mut harness.follower] {
+        ledger.set_chain(harness.fixture.chain.clone());
+    }
+    let location = settle_trade(&mut harness, &trade);
+    // It names epoch 0, as the receipt of an abandoned block at that height does.
+    assert_eq!(harness.apply_action(cancel_trade(&trade, location, None)), InvalidTrade);
+    assert_eq!(harness.get_balance(0), -30 * UNIT);
+    let action = AdminAction::CancelTrade {
+        trade: trade.into(),
+        location,
+        epoch: Epoch(9),
+        replacement: None,
+    };
+    assert_eq!(harness.apply_action(action), Applied);
+    assert_eq!(harness.apply_action(cancel_trade(&kept, kept_location, None)), Applied);
+    assert_eq!(harness.get_balance(0), 0);
+}
