@@ -4,7 +4,6 @@
 mod limit_tests;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,8 +18,8 @@ use hyper::header::{ACCEPT, AUTHORIZATION, CONNECTION, CONTENT_TYPE};
 use hyper::{Method, Uri};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::{NamedGroup, RootCertStore};
 
 use crate::connector::{Connector, describe_causes};
 use crate::descriptors::{DescriptorShare, record_connection_error};
@@ -134,8 +133,10 @@ impl Transport {
         }
 
         #[allow(deprecated, reason = "the nodes use ring, which has no post-quantum key exchange")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let tls_config = rustls::ClientConfig::builder_with_provider(provider)
+        let mut provider = rustls::crypto::ring::default_provider();
+        // The first group is used, and the default one, P-384, takes over 1 ms on each side.
+        provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+        let tls_config = rustls::ClientConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
             .expect("ring supports the default versions")
             .with_root_certificates(load_roots(options.tls_roots_pem.as_deref())?)

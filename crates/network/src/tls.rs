@@ -72,7 +72,10 @@ impl PinnedKeys {
         let entries =
             nodes.into_iter().map(|(node, key)| ([PUBLIC_KEY_PREFIX, &key.0].concat(), node));
         #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
-        let provider = Arc::new(ring::default_provider());
+        let mut provider = ring::default_provider();
+        // The default group, P-384, takes over 1 ms on each side of a handshake.
+        provider.kx_groups = vec![ring::kx_group::X25519];
+        let provider = Arc::new(provider);
         Self { nodes_by_key: entries.collect(), provider }
     }
 
