@@ -52,8 +52,10 @@ impl Identity {
             leaf.ok_or(TlsError::MalformedCertificate)?.1.validity().not_after.timestamp();
         let expiry = Timestamp(0) + Duration::from_secs(expiry_s.try_into().unwrap_or(0));
         #[expect(deprecated, reason = "the ring provider has no post-quantum key exchange")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut config = rustls::ServerConfig::builder_with_provider(provider)
+        let mut provider = rustls::crypto::ring::default_provider();
+        // rustls would choose P-384 whenever a client offers it, which takes over 1 ms on each side.
+        provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+        let mut config = rustls::ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(certificates.clone(), private_key)?;

@@ -309,13 +309,11 @@ impl Router {
         let state = self.producers.entry(producer).or_default();
         let is_due =
             state.probe_timer.is_none_or(|(probed_at, interval)| match state.is_doubtful() {
-                true => {
-                    probed_at + interval * state.count_probes() as u32 / DOUBTFUL_INTERVAL_DIVISOR
-                        <= now
-                }
+                true => probed_at + interval * state.probe_count / DOUBTFUL_INTERVAL_DIVISOR <= now,
                 false => is_active && probed_at + interval <= now,
             });
         if is_due {
+            state.probe_count = state.probe_count.saturating_add(1);
             state.probe_timer = Some((now, self.random.random_range(PROBE_INTERVALS)));
         }
         is_due
@@ -329,8 +327,9 @@ impl Router {
         producers
     }
 
-    pub fn has_probe(&self, producer: ProducerIndex) -> bool {
-        self.get_state(producer).count_probes() > 0
+    /// Includes the probes that are running or have failed.
+    pub fn count_probes(&self, producer: ProducerIndex) -> u32 {
+        self.get_state(producer).probe_count
     }
 
     pub fn record_probe(&mut self, producer: ProducerIndex, probe: Probe) {

@@ -68,7 +68,7 @@ pub(crate) async fn run_driver(
         }
         for producer in probe_candidates.drain(..) {
             if dispatcher.router.take_due_probe(producer, Instant::now()) {
-                let is_first = !dispatcher.router.has_probe(producer);
+                let is_first = dispatcher.router.count_probes(producer) == 1;
                 probes.spawn(probe_node(reader.clone(), producer.into(), is_first));
             }
         }

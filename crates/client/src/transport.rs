@@ -134,7 +134,7 @@ impl Transport {
 
         #[allow(deprecated, reason = "the nodes use ring, which has no post-quantum key exchange")]
         let mut provider = rustls::crypto::ring::default_provider();
-        // The first group is used, and the default one, P-384, takes over 1 ms on each side.
+        // The first message has a key of the first group. Nodes do not accept the default one, P-384.
         provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
         let tls_config = rustls::ClientConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()

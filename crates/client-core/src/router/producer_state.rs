@@ -38,6 +38,8 @@ pub(super) struct ProducerState {
     distances: VecDeque<Duration>,
     /// When the latest probe started, and the interval until the next.
     pub probe_timer: Option<(Instant, Duration)>,
+    /// Includes the probes that have failed.
+    pub probe_count: u32,
     pub request_count: usize,
     /// The unanswered requests that have timed out. The producer gets no other meanwhile.
     pub overdue_count: usize,
@@ -74,13 +76,9 @@ impl ProducerState {
         self.window.unwrap_or(INITIAL_WINDOW)
     }
 
-    pub fn count_probes(&self) -> usize {
-        self.distances.len()
-    }
-
     /// Clients that start together delay each other's first probes, which makes their flushes early.
     pub fn is_doubtful(&self) -> bool {
-        self.count_probes() <= 2 && self.get_distance() >= Some(NEGLIGIBLE_ROUND_TRIP)
+        self.probe_count <= 2 && self.get_distance() >= Some(NEGLIGIBLE_ROUND_TRIP)
     }
 
     /// Returns the round trip without queues, once the producer has answered a probe.
