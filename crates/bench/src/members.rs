@@ -84,7 +84,15 @@ impl Members {
         }
         let clients = members.clients.values();
         timeout(READY_TIMEOUT, join_all(clients.map(Client::wait_until_ready))).await.ok();
+        members.clients.values().for_each(|client| members.adopt_epochs(client));
         Ok(members)
+    }
+
+    /// The readers are idle during a run, in which every node that they know may be replaced.
+    fn adopt_epochs(&self, client: &Client) {
+        if let Some(first_reader) = self.readers.values().next() {
+            first_reader.epochs().advance_to(client.reader().chain());
+        }
     }
 
     /// Reads every party's proven cash balance at or above `min_height`.
@@ -94,10 +102,6 @@ impl Members {
     ) -> Vec<(Name, Result<Verified<Amount>, ReadError>)> {
         let Some(first_reader) = self.readers.values().next() else { return Vec::new() };
         first_reader.raise_verified_height(min_height);
-        // The readers are idle during a run, in which every node that they know may be replaced.
-        for client in self.clients.values() {
-            first_reader.epochs().advance_to(client.reader().chain());
-        }
         let reads = self.readers.iter().map(|(&party, reader)| async move {
             let account =
                 reader.inherit_height(first_reader).and_then(|()| reader.get_account(party)).await;
@@ -106,12 +110,16 @@ impl Members {
         stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_READS).collect().await
     }
 
+    /// Ends the clients first, because their connections may have taken every descriptor.
     pub async fn check_balances(
-        &self,
+        mut self,
         balances: &ExpectedBalances,
         end: Height,
         report: &mut Report,
     ) {
+        for client in std::mem::take(&mut self.clients).into_values() {
+            self.adopt_epochs(&client);
+        }
         for (party, balance) in self.read_balances(end).await {
             let Some(expected) = balances.get_balance(party) else { continue };
             match balance {

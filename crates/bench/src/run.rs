@@ -110,6 +110,7 @@ pub async fn run_bench(
     report.parties = parties;
     report.failures.append(&mut failures);
     load.sample.check_receipts(&monitor.reader.chain(), &mut report);
+    drop(monitor);
     // A trade without a result may or may not have moved cash.
     if report.missing_count == 0 {
         members.check_balances(&balances, end_height, &mut report).await;

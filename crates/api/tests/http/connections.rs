@@ -79,6 +79,14 @@ async fn connect_to_tls_server(directory: &Path) -> (TestServer, TlsStream<TcpSt
 }
 
 #[tokio::test]
+async fn tls_avoids_p_384_although_the_client_prefers_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_server, stream) = connect_to_tls_server(directory.path()).await;
+    let group = stream.get_ref().1.negotiated_key_exchange_group().unwrap().name();
+    assert_ne!(group, rustls::NamedGroup::secp384r1);
+}
+
+#[tokio::test]
 async fn tls_serves_the_configured_certificate() {
     let directory = tempfile::tempdir().unwrap();
     let (server, stream) = connect_to_tls_server(directory.path()).await;
