@@ -244,7 +244,7 @@ impl Endpoint {
         let CountedSocket { socket, counts } = reader.get_ref();
         let counts = counts.clone();
         let socket = socket::adopt_stream(socket, lane, self.get_network_delay(), runtime)?;
-        if let Some(byte_count) = self.get_in_flight_limit(peer, lane) {
+        if let Some(byte_count) = self.get_in_flight_limit(peer).filter(|_| lane == Lane::Stream) {
             SockRef::from(&socket).set_send_buffer_size(byte_count)?;
         }
         // The probes of one end refresh a firewall's state in both directions.
@@ -256,25 +256,10 @@ impl Endpoint {
         Ok(stream)
     }
 
-    /// Returns how much of `lane` to `peer` the kernel may hold.
-    fn get_in_flight_limit(&self, peer: NodeId, lane: Lane) -> Option<usize> {
-        match lane {
-            Lane::Control => None,
-            Lane::Stream => self.get_stream_limit(peer),
-            // Final blocks for a lagging peer would otherwise fill the queue that this node's votes pass.
-            // The round trip is known to be short only within a labelled region.
-            Lane::Bulk => {
-                let mut regions = self.config.regions.0.values();
-                let is_near =
-                    regions.any(|nodes| nodes.contains(&peer) && nodes.contains(&self.config.node));
-                is_near.then_some(64 * 1024)
-            }
-        }
-    }
-
-    /// A large group has many connections, which then fill neither a member's link nor its queue. A
-    /// small group needs each connection's full rate.
-    fn get_stream_limit(&self, peer: NodeId) -> Option<usize> {
+    /// Returns how much of the stream lane to `peer` the kernel may hold. A large group has many
+    /// connections, which then fill neither a member's link nor its queue. A small group needs each
+    /// connection's full rate.
+    fn get_in_flight_limit(&self, peer: NodeId) -> Option<usize> {
         const MIN_GROUP_SIZE: usize = 16;
         let group_size = self.topology.find_group(peer)?.validators.len();
         let byte_count =
