@@ -151,3 +151,25 @@ fn fetched_block_is_applied_in_the_background_only_while_the_chain_advances() {
         assert_eq!(is_background, Some(expected), "stall_ms is {stall_ms}");
     }
 }
+
+#[test]
+fn block_whose_columns_are_false_or_absent_is_fetched_from_another_peer() {
+    let chain = build_chain(5, 0);
+    let corrupt_columns =
+        |block: &mut Option<PackedBlock>| block.as_mut().unwrap().columns = vec![0xff; 9];
+    for corrupt_block in [corrupt_columns, |block: &mut Option<PackedBlock>| *block = None] {
+        let mut validator = TestNode::start_recovered(VALIDATOR);
+        let progress = create_progress(chain[4].proof.certificate.clone());
+        validator.deliver_message(LEADER, Message::Progress(progress.into()));
+        let (faulty_peer, _) = validator.take_sync_requests().remove(0);
+        let mut synced = SyncedBlock::from(&chain[0]);
+        corrupt_block(&mut synced.block);
+        validator.deliver_message(faulty_peer, Message::FinalizedBlocks(vec![synced.into()]));
+        assert_eq!(validator.get_status().finalized_height, Height(0));
+        let requests = validator.take_sync_requests();
+        let (peer, _) = requests.iter().find(|(_, indexes)| indexes.start == 0).unwrap();
+        assert_ne!(*peer, faulty_peer);
+        validator.deliver_message(*peer, Message::FinalizedBlocks(pack_blocks(&chain[..1])));
+        assert_eq!(validator.get_status().finalized_height, Height(1));
+    }
+}
