@@ -5,7 +5,7 @@
 The goals were a p99 at most 25 ms above the library's at 3,000 trades/s, 30,000 trades/s in bulk, and 50,000 rows/s into PostgreSQL, in at most 256 MiB.
 
 `scripts/measure-gateway` ran on two cores of an AMD EPYC, in a build without LTO. The devnet's 7 nodes, the load generator and PostgreSQL shared those cores, and the host's load average was 25 to 110.
-**No run had cores of its own**, so the latency and the bulk rate are bounds on this set-up, and not the gateway's limits. The runs precede the check for cancellations, which a new trade skips.
+**No run had cores of its own**, so the latency and the bulk rate are bounds on this set-up, and not the gateway's limits. The runs precede the checks for cancellations. A new trade skips the check, and an agent's tables make one read per block.
 
 ## Results
 

@@ -46,7 +46,7 @@ pub async fn mark_cancelled_submissions(
     Ok(())
 }
 
-/// The tables may lag, and those of an agent lack the cancellations of its principals' trades.
+/// The tables may lag behind a cancellation.
 pub async fn mark_cancelled_rows(reader: &ChainReader, rows: &mut [ResultRow]) -> ApiResult<()> {
     let get_location =
         |row: &ResultRow| ResultLocation { height: row.height, leaf_index: row.leaf_index };

@@ -5,6 +5,7 @@
 
 mod database;
 mod postgresql;
+mod principals;
 mod rows;
 mod source;
 mod sqlite;
@@ -28,6 +29,7 @@ use utoipa::ToSchema;
 use self::database::Database;
 pub use self::database::DatabaseLocation;
 pub use self::postgresql::PostgresqlServer;
+use self::principals::PrincipalCancellations;
 use self::rows::Writes;
 pub use self::source::Scope;
 use self::tables::ForeignDatabase;
@@ -135,9 +137,10 @@ async fn read_steps(
     mut cursor: FeedCursor,
     steps: mpsc::Sender<(Writes, Height)>,
 ) -> Result<Infallible> {
+    let mut cancellations = PrincipalCancellations::default();
     loop {
         let permit = steps.reserve().await?;
-        let append = source::read_page(&reader, scope, cursor).await?;
+        let append = source::read_page(&reader, scope, cursor, &mut cancellations).await?;
         let has_blocks = std::mem::replace(&mut cursor, append.end) != append.end;
         if has_blocks {
             permit.send((block_in_place(|| append.into_writes()), cursor.height));

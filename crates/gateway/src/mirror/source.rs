@@ -8,6 +8,7 @@ use hinterland_types::{
 };
 use tokio::task::block_in_place;
 
+use super::principals::PrincipalCancellations;
 use super::sums::Delivery;
 use super::tables::Append;
 
@@ -18,7 +19,12 @@ pub enum Scope {
 }
 
 /// Returns the rows of the next page after `cursor`, which has no block if the chain has none yet.
-pub async fn read_page(reader: &ChainReader, scope: Scope, cursor: FeedCursor) -> Result<Append> {
+pub async fn read_page(
+    reader: &ChainReader,
+    scope: Scope,
+    cursor: FeedCursor,
+    cancellations: &mut PrincipalCancellations,
+) -> Result<Append> {
     let mut append = Append::new(cursor);
     match scope {
         Scope::Participant(name) => {
@@ -29,7 +35,15 @@ pub async fn read_page(reader: &ChainReader, scope: Scope, cursor: FeedCursor) -
                 _ => cursor,
             };
             let page = reader.read_feed_page(name, start).await?;
-            block_in_place(|| page.iter().for_each(|b| add_member_block(&mut append, name, b)));
+            cancellations.cover_page(reader, name, &page).await?;
+            block_in_place(|| {
+                for block in &page {
+                    add_member_block(&mut append, name, block);
+                    for location in cancellations.take_locations(block.height) {
+                        append.add_cancellation(location);
+                    }
+                }
+            });
         }
         Scope::AllParticipants => {
             let page = reader.read_house_feed_page(cursor).await?;

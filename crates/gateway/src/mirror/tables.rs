@@ -203,6 +203,7 @@ impl Append {
     }
 
     pub fn add_cancellation(&mut self, location: ResultLocation) {
+        self.record_block();
         self.cancellations.insert(location, self.end.height);
     }
 

@@ -65,6 +65,9 @@ fn both_databases_hold_each_kind_of_cash_entry_and_keep_text_as_text() {
         |tables: Tables| tables.query_rows("SELECT height, leaf_index FROM results ORDER BY 1, 2");
     assert_eq!(list_leaves(Tables::Postgresql(&server)), list_leaves(Tables::Sqlite(&buyer)));
     assert!(buyer.api.get_json("/v1/results")["results"][1]["cancellation_height"].is_u64());
+    assert_tables_equal_ledger(&agent, &Tables::Sqlite(&agent), &["exchange"]);
+    let query = "SELECT trade_id FROM trades ORDER BY height, leaf_index";
+    assert_eq!(Tables::Sqlite(&agent).query_rows(query), trade_ids[..3]);
     // The agent repeats its request, and the buyer sends the terms for the first time.
     let identity = format_identity("%C3%A9%22%5Ct");
     for api in [&agent.api, &buyer.api] {
