@@ -19,10 +19,7 @@ def read_publication_times(log_file: Path, start_s: float) -> dict[int, float]:
     """Returns when the node last published each height."""
     lines = log_file.read_text().splitlines()
     records = [json.loads(line) for line in lines if '"phase":"published"' in line]
-    return {
-        record["height"]: datetime.fromisoformat(record["timestamp"]).timestamp() - start_s
-        for record in records
-    }
+    return {record["height"]: datetime.fromisoformat(record["timestamp"]).timestamp() - start_s for record in records}
 
 
 def main() -> None:

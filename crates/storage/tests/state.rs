@@ -447,10 +447,9 @@ fn inspection_names_the_file_and_the_unknown_version_of_a_manifest_journal_or_in
         let path = list_paths(node.state.path.clone(), "")[0].join(name);
         fs::write(&path, content).unwrap();
         let message = node.state.inspect_checkpoints(&FIXTURE.chain).expect_err(name).to_string();
+        let supported = if name.ends_with(".checkpoint") { "version 3 to 5" } else { "version 4" };
         assert!(
-            message.contains(name)
-                && message.contains("version 99")
-                && message.contains("version 4"),
+            message.contains(name) && message.contains("version 99") && message.contains(supported),
             "{message}"
         );
         fs::remove_file(path).unwrap();
