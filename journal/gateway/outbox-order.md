@@ -46,6 +46,17 @@ A killed process can leave a commit that is written and not synced. The next pro
 
 The outbox is SQLite even if the tables are in PostgreSQL, so that an outage of the database does not stop trading.
 
+## What a tester found
+
+A tester (a model) showed four defects on real processes, which our fault test had missed because it never refuses a correction or restores twice.
+
+| Defect | Our wrong assumption | Fix |
+|---|---|---|
+| After a refused replacement, the terms that it had overtaken were sent and settled | That the earlier terms still stand if the correction fails. That holds only if they are already pending | Corrected terms are looked up, and sent only if the ledger has them |
+| After a second restore, withdrawn terms were confirmed again | That the correction is reopened whenever its target is | Recovery reads the whole history of a trade, and a restore reopens its last withdrawal |
+| A second withdrawal returned the first one's `not_pending`, and the trade settled | That the rule for a repeated replacement suits a withdrawal | A refused withdrawal always gets a new attempt |
+| A revoked agent reported `unauthorised` for a trade that had settled before its restart | That a refusal is a result | The status `unknown` |
+
 ## Test
 
 `HINTERLAND_FAULT_ROUNDS=20 cargo test --release -p hinterland --test end_to_end gateway::faults` killed the gateways 40 times, and PostgreSQL and a node 20 times each. The buyer

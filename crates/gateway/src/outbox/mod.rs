@@ -107,8 +107,11 @@ impl Outbox {
         let is_retained =
             move |trade: &Trade| retention_reader.is_retained_at(trade, Timestamp::now());
         let mut sequencer = Sequencer::new(recovery_end, is_retained);
-        store
-            .visit_open_submissions(|submission| sequencer.insert_submission(&submission, true))?;
+        store.visit_open_submissions(|submission| {
+            let history = store.list_history(&submission.trade.to_identity())?;
+            sequencer.recover_submission(&submission, &history);
+            Ok(())
+        })?;
         tracing::info!("the outbox resumes {} open submissions", sequencer.count_open());
 
         let (commands, receiver) = std::sync::mpsc::channel();

@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use hinterland_client::ResultHandle;
 use hinterland_types::{IdentityDigest, Intent, ResultLocation, Trade};
 
-use super::submission::{Status, Submission, SubmissionId};
+use super::submission::{Status, Submission, SubmissionId, find_overtaken_status};
 
 /// The client library retries while one of its own results can release quota. After that, the
 /// outbox retries at this interval until the gate closes.
@@ -27,6 +27,9 @@ pub struct Dispatch {
     pub trade: Trade,
     pub intent: Intent,
     pub needs_screening: bool,
+    /// If present, the terms are sent only to follow a confirmation or a result that the ledger
+    /// already has. Otherwise this is the answer.
+    pub overtaken_status: Option<Status>,
 }
 
 pub enum Answer {
@@ -78,11 +81,20 @@ struct Entry {
     is_corrected: bool,
     /// Whether it has executed or a later correction has, so that it must not replace anything.
     has_had_turn: bool,
+    /// Set by a later correction, even if the ledger refuses that.
+    overtaken_status: Option<Status>,
     /// The submission whose terms a withdrawal currently names.
     terms_id: SubmissionId,
 }
 
 impl Entry {
+    fn record_later_submission(&mut self, later: &Submission) {
+        if self.intent != Intent::Withdraw {
+            self.overtaken_status =
+                find_overtaken_status(&self.trade, later).or(self.overtaken_status);
+        }
+    }
+
     fn is_unexecuted(&self) -> bool {
         matches!(self.state, State::Waiting | State::Sent | State::AwaitingExpiry)
     }
@@ -135,15 +147,25 @@ impl Sequencer {
         std::mem::take(&mut self.changes)
     }
 
-    /// Adds an open submission, in the order of the ids. `is_recovered` states that an earlier
-    /// process has accepted it.
-    pub fn insert_submission(&mut self, submission: &Submission, is_recovered: bool) {
+    /// Adds an open submission of an earlier process. `history` holds all submissions of its identity.
+    pub fn recover_submission(&mut self, submission: &Submission, history: &[Submission]) {
+        self.insert_submission(submission);
+        let entry = self.entries.get_mut(&submission.id).expect("it has been inserted");
+        entry.is_recovered = true;
+        for later in history.iter().filter(|other| other.id > submission.id) {
+            entry.record_later_submission(later);
+        }
+    }
+
+    /// Adds an open submission, in the order of the ids.
+    pub fn insert_submission(&mut self, submission: &Submission) {
         let &Submission { id, intent, ref trade, .. } = submission;
         let identity = trade.to_identity().compute_digest();
         let ids = self.ids_by_identity.entry(identity).or_default();
         for earlier_id in &*ids {
             let earlier = self.entries.get_mut(earlier_id).expect("each listed id has an entry");
             earlier.is_corrected |= (&earlier.trade, earlier.intent) != (trade, intent);
+            earlier.record_later_submission(submission);
         }
         ids.push(id);
         let entry = Entry {
@@ -153,10 +175,11 @@ impl Sequencer {
             state: State::Waiting,
             is_pending: submission.status == Status::Pending,
             allow_id_reuse: submission.options.allow_id_reuse,
-            is_recovered,
+            is_recovered: false,
             is_provisional: false,
             is_corrected: false,
             has_had_turn: submission.status == Status::Pending,
+            overtaken_status: None,
             terms_id: id,
         };
         self.entries.insert(id, Box::new(entry));
@@ -178,11 +201,13 @@ impl Sequencer {
             return self.resolve_corrected(id, Status::Superseded, None);
         }
         entry.has_had_turn |= status == Status::QuotaExceeded;
-        let Entry { intent, is_provisional, is_corrected, .. } = **entry;
+        let Entry { intent, is_provisional, is_corrected, is_recovered, overtaken_status, .. } =
+            **entry;
         if status == Status::Mismatch && intent == Intent::Withdraw && self.select_other_terms(id) {
             return self.set_state(id, State::Waiting);
         }
-        if status.is_refusal() && status != Status::Conflict && is_provisional {
+        let may_change = status.is_refusal() || Some(status) == overtaken_status;
+        if may_change && status != Status::Conflict && is_provisional {
             self.timers.insert((self.recovery_end, id));
             return self.set_state(id, State::AwaitingExpiry);
         }
@@ -190,6 +215,9 @@ impl Sequencer {
             self.timers.insert((now + QUOTA_RETRY_DELAY, id));
             return self.set_state(id, State::AwaitingQuota);
         }
+        // The ledger tells a revoked agent nothing about what the previous process has sent.
+        let status =
+            if status == Status::Unauthorised && is_recovered { Status::Unknown } else { status };
         if status.is_final() {
             self.resolve_corrected(id, Status::Superseded, Some((status, &result)));
         } else if status == Status::NotPending {
@@ -239,6 +267,8 @@ impl Sequencer {
             trade: entry.trade.clone(),
             intent: if is_repetition { Intent::Repeat } else { entry.intent },
             needs_screening: entry.intent != Intent::Withdraw && !entry.allow_id_reuse,
+            // Terms whose gate has long closed cannot settle, and sending them finds their result.
+            overtaken_status: entry.overtaken_status.filter(|_| (self.is_retained)(&entry.trade)),
         })
     }
 

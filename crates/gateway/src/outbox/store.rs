@@ -162,14 +162,17 @@ impl Store {
     }
 
     /// Opens the submissions again whose status depends on a block above `height`, and returns their
-    /// number. A refusal stays, because the member may have booked that trade in another way.
+    /// number. A refusal stays, because the member may have booked that trade in another way,
+    /// except that of a trade's last withdrawal, whose terms may be pending again.
     pub fn reopen_submissions(&mut self, height: Height) -> Result<usize> {
         let transaction = self.0.transaction()?;
         let count = transaction.execute(
             "UPDATE submissions \
              SET status = 'accepted', height = NULL, leaf_index = NULL, proof_id = NULL \
              WHERE status = 'pending' OR (status <> 'accepted' \
-             AND coalesce(height, recorded_height) > ? AND (proof_id IS NOT NULL OR was_pending))",
+             AND coalesce(height, recorded_height) > ? AND (proof_id IS NOT NULL OR was_pending \
+             OR (intent = 'withdraw' AND id = (SELECT max(id) FROM submissions AS other \
+             WHERE other.identity_hash = submissions.identity_hash))))",
             [height.0 as i64],
         )?;
         transaction.execute("DELETE FROM blocks WHERE height > ?", [height.0 as i64])?;
@@ -177,12 +180,15 @@ impl Store {
         Ok(count)
     }
 
-    pub fn visit_open_submissions(&self, mut visit: impl FnMut(Submission)) -> Result<()> {
+    pub fn visit_open_submissions(
+        &self,
+        mut visit: impl FnMut(Submission) -> Result<()>,
+    ) -> Result<()> {
         let mut statement = self.0.prepare(&format!(
             "{SELECT} INDEXED BY unsettled_submissions \
              WHERE status <> 'settled' AND status IN ('accepted', 'pending') ORDER BY id"
         ))?;
-        Ok(statement.query_map((), read_submission)?.try_for_each(|row| row.map(&mut visit))?)
+        statement.query_map((), read_submission)?.try_for_each(|row| visit(row?))
     }
 
     pub fn find_submission(&self, id: SubmissionId) -> Result<Option<Submission>> {

@@ -25,7 +25,7 @@ pub enum Status {
     CreditRejected,
     Expired,
     Withdrawn,
-    /// A later replacement has taken effect.
+    /// A later replacement has taken effect, or came before these terms were sent.
     Superseded,
     /// A later withdrawal came before these terms were pending.
     Retracted,
@@ -39,6 +39,8 @@ pub enum Status {
     OutsideLimits,
     /// A restore of the network has removed a name or a limit that the terms need.
     Invalid,
+    /// It may have settled before a restart, and a party has since revoked this agent.
+    Unknown,
 }
 
 impl Status {
@@ -60,7 +62,9 @@ impl Status {
 
     /// Returns whether the ledger has refused the submission, so that another attempt may succeed.
     pub fn is_refusal(self) -> bool {
-        !(self.is_open() || self.is_final() || matches!(self, Self::Superseded | Self::Retracted))
+        !(self.is_open()
+            || self.is_final()
+            || matches!(self, Self::Superseded | Self::Retracted | Self::Unknown))
     }
 }
 
@@ -117,7 +121,28 @@ pub fn find_repeated_index(
         return history.iter().position(|s| has_key(s) && (is_same(s) || is_withdrawal(s)));
     }
     let index = history.iter().rposition(is_same)?;
-    // Another attempt after a refusal could reverse a later correction.
-    let is_corrected = history[index + 1..].iter().any(|later| !later.intent.is_confirm());
-    (!history[index].status.is_refusal() || is_corrected).then_some(index)
+    let (earlier, later) = (&history[index], &history[index + 1..]);
+    let is_repetition = match intent {
+        // A withdrawal must also end what was submitted after the earlier one.
+        Intent::Withdraw if earlier.status.is_open() => later.is_empty(),
+        Intent::Withdraw => !earlier.status.is_refusal(),
+        // Another attempt after a refusal could reverse a later correction.
+        _ => {
+            let may_count =
+                |s: &&Submission| s.intent == Intent::Withdraw || !s.status.is_refusal();
+            !earlier.status.is_refusal()
+                || later.iter().filter(may_count).any(|s| !s.intent.is_confirm())
+        }
+    };
+    is_repetition.then_some(index)
+}
+
+/// Returns the result that the later submission `correction` gives to `trade` if those terms are not
+/// on the ledger, or `None` unless it overtakes them.
+pub fn find_overtaken_status(trade: &Trade, correction: &Submission) -> Option<Status> {
+    match correction.intent {
+        Intent::Withdraw => Some(Status::Retracted),
+        Intent::Replace if correction.trade != *trade => Some(Status::Superseded),
+        _ => None,
+    }
 }

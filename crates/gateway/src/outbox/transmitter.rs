@@ -2,20 +2,24 @@
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
+use hinterland_api_types::ErrorCode;
 use hinterland_client::{
-    BulkSubmitter, ChainReader, Client, Objection, Resolution, SubmitError, Updates,
+    BulkSubmitter, ChainReader, Client, Objection, ReadError, ReadErrorKind, Resolution,
+    SubmitError, TradeLookup, Updates,
 };
-use hinterland_types::Name;
+use hinterland_types::{Name, Trade};
 use tokio::sync::mpsc;
 
 use super::sequencer::{Answer, Dispatch};
 use super::submission::{Status, SubmissionId};
 use super::worker::Command;
 
+const MAX_CONCURRENT_LOOKUPS: usize = 8;
 const MAX_SCREENED_COUNT: usize = 10_000;
 /// Bounds the requests that the gateway sends to the nodes with the permanent record.
 const MIN_SCREENING_INTERVAL: Duration = Duration::from_millis(4);
-const SCREENING_RETRY_DELAY: Duration = Duration::from_millis(250);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 type CommandSender = std::sync::mpsc::Sender<Command>;
 
@@ -43,6 +47,7 @@ impl Submitter {
 pub struct Transmitter {
     submitter: Submitter,
     unscreened: mpsc::UnboundedSender<Vec<Dispatch>>,
+    overtaken: mpsc::UnboundedSender<Dispatch>,
 }
 
 impl Transmitter {
@@ -54,11 +59,16 @@ impl Transmitter {
         let submitter =
             Submitter { library: client.create_bulk_submitter(update_sender), commands };
         let reader = client.reader().clone();
+        let (overtaken, lookups) = mpsc::unbounded_channel();
+        tokio::spawn(follow_overtaken(reader.clone(), signer, lookups, submitter.clone()));
         tokio::spawn(screen_dispatches(reader, signer, dispatches, submitter.clone()));
-        Self { submitter, unscreened }
+        Self { submitter, unscreened, overtaken }
     }
 
     pub fn send_dispatches(&self, mut dispatches: Vec<Dispatch>) {
+        for dispatch in dispatches.extract_if(.., |dispatch| dispatch.overtaken_status.is_some()) {
+            let _ = self.overtaken.send(dispatch);
+        }
         for dispatch in dispatches.extract_if(.., |dispatch| !dispatch.needs_screening) {
             self.submitter.submit_dispatch(dispatch);
         }
@@ -87,7 +97,7 @@ async fn screen_dispatches(
                 Ok(objections) => break objections,
                 Err(error) => tracing::warn!("trades wait for the check of reused ids: {error}"),
             }
-            tokio::time::sleep(SCREENING_RETRY_DELAY).await;
+            tokio::time::sleep(RETRY_DELAY).await;
             // The nodes refuse the lookup once a party has revoked this agent.
             let _ = reader.refresh_directory().await;
         };
@@ -99,6 +109,52 @@ async fn screen_dispatches(
         }
         tokio::time::sleep_until(next_start).await;
     }
+}
+
+/// Sends corrected terms only if the ledger has them, so that sending them confirms nothing new.
+async fn follow_overtaken(
+    reader: ChainReader,
+    signer: Name,
+    mut receiver: mpsc::UnboundedReceiver<Dispatch>,
+    submitter: Submitter,
+) {
+    let (reader, submitter) = (&reader, &submitter);
+    let follow_dispatch = |dispatch: Dispatch| async move {
+        let absence_status = loop {
+            match is_on_ledger(reader, signer, &dispatch.trade).await {
+                Ok(is_present) => break dispatch.overtaken_status.filter(|_| !is_present),
+                Err(error) if error.kind == ReadErrorKind::Refused(ErrorCode::Forbidden) => {
+                    break Some(Status::Unauthorised);
+                }
+                Err(error) => tracing::warn!("corrected terms wait for their lookup: {error}"),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        };
+        match absence_status {
+            Some(status) => submitter.report_status(dispatch.id, status),
+            None => submitter.submit_dispatch(dispatch),
+        }
+    };
+    let dispatches = stream::poll_fn(|context| receiver.poll_recv(context));
+    dispatches.for_each_concurrent(MAX_CONCURRENT_LOOKUPS, follow_dispatch).await;
+}
+
+/// The pending terms are read first, so that a trade which becomes final in between is found.
+async fn is_on_ledger(
+    reader: &ChainReader,
+    signer: Name,
+    trade: &Trade,
+) -> Result<bool, ReadError> {
+    let identity = trade.to_identity();
+    if trade.has_party(signer)
+        && let Some(terms) = reader.find_pending_terms(signer, &identity).await?
+    {
+        return Ok(terms == *trade);
+    }
+    Ok(match reader.find_trade(&identity).await? {
+        TradeLookup::Pending | TradeLookup::Unknown => false,
+        TradeLookup::Final(receipt) => receipt.trade == *trade,
+    })
 }
 
 async fn forward_updates(mut receiver: mpsc::UnboundedReceiver<Updates>, commands: CommandSender) {

@@ -174,7 +174,7 @@ impl Worker {
                 continue;
             }
             let submission = self.store.insert_submission(trade, intent, options.clone())?;
-            self.sequencer.insert_submission(&submission, false);
+            self.sequencer.insert_submission(&submission);
             history.reserve_exact(1);
             history.push(submission.clone());
             submissions.push(submission);

@@ -49,6 +49,22 @@ fn requests_from_an_outage_take_effect_in_order_after_a_kill() {
 }
 
 #[test]
+fn corrected_terms_do_not_settle_after_the_correction_is_refused() {
+    let workspace = start_small_devnet();
+    let [buyer, seller] = ["utility-000", "utility-001"].map(|n| Gateway::start(&workspace, n, ""));
+    seller.api.send_request("POST", "/v1/trades", &create_trade("T", "500"), 202);
+    // The later requests are queued behind the first, which the stopped nodes cannot execute.
+    let nodes = workspace.list_node_names().join(" ");
+    kill_nodes(&workspace, &nodes);
+    for (method, price) in [("POST", "1"), ("POST", "500"), ("PUT", "50")] {
+        buyer.api.send_request(method, "/v1/trades?wait=accepted", &create_trade("T", price), 202);
+    }
+    start_nodes(&workspace, &nodes);
+    buyer.api.wait_for_statuses(&["mismatch", "superseded", "mismatch"]);
+    assert_eq!(seller.api.list_statuses(), ["pending"]);
+}
+
+#[test]
 fn trades_beyond_the_quota_settle_in_opposite_order() {
     let workspace = start_small_devnet();
     workspace.apply_action("set-pending-quota 2");

@@ -37,13 +37,16 @@ impl Harness {
         let now = Instant::now();
         let is_retained = |trade: &Trade| trade.price_per_mwh.0 != OLD_PRICE;
         let mut sequencer = Sequencer::new(now + RECOVERY_DURATION, is_retained);
-        create_history(requests).iter().for_each(|s| sequencer.insert_submission(s, true));
+        let history = create_history(requests);
+        for submission in history.iter().filter(|submission| submission.status.is_open()) {
+            sequencer.recover_submission(submission, &history);
+        }
         Self { sequencer, now, next_id: requests.len() as u64 + 1 }
     }
 
     fn accept_request(&mut self, intent: Intent, price: i64) {
         let submission = create_history(&[(intent, price, Accepted)]).remove(0);
-        self.sequencer.insert_submission(&Submission { id: self.next_id, ..submission }, false);
+        self.sequencer.insert_submission(&Submission { id: self.next_id, ..submission });
         self.next_id += 1;
     }
 
@@ -117,6 +120,32 @@ fn a_refusal_counts_only_after_the_batches_of_the_previous_process_have_expired(
 }
 
 #[test]
+fn corrected_terms_are_only_looked_up_although_the_correction_was_refused() {
+    for (correction, expected) in
+        [((Replace, 2, Mismatch), Superseded), ((Withdraw, 1, NotPending), Retracted)]
+    {
+        let mut harness = Harness::recover(&[(Confirm, 1, Accepted), correction]);
+        for expected_changes in [&[][..], &[(1, expected)]] {
+            let dispatches = harness.sequencer.take_dispatches(harness.now);
+            assert_eq!(dispatches[0].overtaken_status, Some(expected));
+            harness.answer_with(1, expected).assert_changes(expected_changes);
+            harness.advance_time(RECOVERY_DURATION);
+        }
+    }
+}
+
+#[test]
+fn a_revoked_agent_reports_no_refusal_of_what_it_may_have_sent() {
+    let mut harness = Harness::recover(&[(Confirm, 1, Accepted)]);
+    harness.advance_time(RECOVERY_DURATION);
+    harness.assert_sends(&[(1, Confirm, 1)]);
+    harness.answer_with(1, Unauthorised).assert_changes(&[(1, Unknown)]);
+    harness.accept_request(Confirm, 2);
+    harness.assert_sends(&[(2, Confirm, 2)]);
+    harness.answer_with(2, Unauthorised).assert_changes(&[(2, Unauthorised)]);
+}
+
+#[test]
 fn a_withdrawal_finds_the_pending_terms_behind_an_unsent_replacement() {
     let mut harness =
         Harness::recover(&[(Confirm, 1, Pending), (Replace, 2, Accepted), (Withdraw, 2, Accepted)]);
@@ -158,6 +187,11 @@ fn a_repeated_request_is_sent_again_only_after_an_uncorrected_refusal() {
         (&[(Confirm, 1, Mismatch)], None),
         (&[(Confirm, 1, Mismatch), (Confirm, 2, Mismatch)], None),
         (&[(Confirm, 1, Suspended), (Withdraw, 1, NotPending)], Some(0)),
+        (&[(Replace, 1, Suspended), (Replace, 2, Suspended)], None),
+        (&[(Withdraw, 1, NotPending), (Replace, 1, Pending)], None),
+        (&[(Withdraw, 1, Accepted), (Replace, 1, Accepted)], None),
+        (&[(Withdraw, 1, Accepted)], Some(0)),
+        (&[(Confirm, 1, Unknown)], Some(0)),
         (&[(Replace, 1, Superseded), (Replace, 2, Pending)], Some(0)),
         (&[(Replace, 1, Suspended), (Replace, 2, Pending)], Some(0)),
     ] {
