@@ -18,7 +18,9 @@ A settled mistake could not be undone. An offsetting trade was refused for credi
 An agent may not read all trades of a member, so it gets each item with a salted digest in place of the terms. An agent of 2,000 members would need 2,000 requests after each file. The proof therefore has the height of the
 chain's latest cancellation, and one request suffices for all trades that settled since.
 
-The price is that `settled` and "not cancelled" are two reads. The commands, the gateway and Python's lookup make both. A resubmission through the libraries does not, because that is the path of every retry in an overload.
+The price is that `settled` and "not cancelled" are two reads. We first left the second out of the libraries' resubmissions, because that is the path of every retry in an overload. That was a wrong answer, so they now make it where
+they fetch an original result, which a first submission never does. The Rust client keeps what it has read. It needs at most one request per block with duplicates, and one per party after a block that cancels a trade. Python reads
+each party at most once per submission. We did not measure this under overload.
 
 ## Who checks the terms
 

@@ -117,6 +117,11 @@ def test_lookup_and_feed_report_a_cancellation_and_a_transfer(cleared_devnet, tm
         cleared_devnet.apply_transaction("transfer", "utility-003", "fees", 2, "--reference", "fee")
 
         assert [client.find_trade(*trade.identity).status for client in (agent, seller)] == ["cancelled"] * 2
+        new_trade = seller.find_trade("utility-002", "utility-003", "new").result.trade
+        for client in (agent, seller):
+            resolutions = client.submit([trade, new_trade]).wait_until_resolved()
+            assert [item.outcome for item in resolutions] == ["cancelled", "settled"]
+            assert resolutions[0].result.height == status.result.height
         assert [item.trade for item in seller.list_cancellations()] == [trade]
         assert [item.trade for item in agent.list_cancellations("utility-003")] == [None]
         assert (

@@ -62,7 +62,7 @@ def find_trade(validators, archives, read_timeout_s=30, stored=("unknown",) * 4)
         patch.object(Reader, "_request_json", side_effect=search_blocks),
         patch.object(Reader, "_verify_results", side_effect=lambda node, block, parse_trade: block),
         patch.object(Reader, "_read_trade", side_effect=read_trade),
-        patch.object(Reader, "list_cancellations", return_value=[]),
+        patch.object(Reader, "list_cancellations", return_value=([], 0)),
         patch.object(Reader, "synchronize_height", return_value=True),
         patch.object(Reader, "_fetch_epochs", return_value=0),
         patch("random.sample", side_effect=lambda names, count: names),

@@ -161,6 +161,9 @@ pub struct TradeOutcome {
     /// Present for a final outcome. For a duplicate it is the receipt of the original result,
     /// unless the node cannot load that block.
     pub receipt: Option<Receipt>,
+    /// Present for a duplicate of a trade that the operators have cancelled, in the block at this height.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cancellation_height: Option<Height>,
 }
 
 /// The JSON request of `POST /v1/results`, for an auditor or a participant that may confirm each

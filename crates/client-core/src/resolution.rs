@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hinterland_types::{
-    BlockHeader, BlockId, Height, Name, Outcome, Receipt, ResultLocation, Trade, VerifiedResults,
+    BlockHeader, BlockId, Cancellation, Height, Name, Outcome, Receipt, ResultLocation, Trade,
+    VerifiedResults,
 };
 
 /// One verified result of a final block. A clone shares the block's proof.
@@ -13,11 +14,23 @@ pub struct ResultHandle {
     results: Arc<VerifiedResults>,
     index: usize,
     pub(crate) is_superseded: bool,
+    cancellation: Option<Arc<Cancellation>>,
 }
 
 impl ResultHandle {
     pub fn new(results: Arc<VerifiedResults>, index: usize) -> Self {
-        Self { results, index, is_superseded: false }
+        Self { results, index, is_superseded: false, cancellation: None }
+    }
+
+    /// Requires that `cancellation` is verified.
+    pub fn set_cancellation(&mut self, cancellation: Cancellation) {
+        self.cancellation = Some(cancellation.into());
+    }
+
+    /// Returns the operators' reversal of a resubmitted trade. Its outcome remains `Settled`, as
+    /// its receipt proves. An agent gets no `details`.
+    pub fn cancellation(&self) -> Option<&Cancellation> {
+        self.cancellation.as_deref()
     }
 
     pub fn outcome(&self) -> Outcome {
@@ -67,7 +80,7 @@ impl ResultHandle {
 #[derive(Debug, Clone)]
 pub enum Resolution {
     /// The submitted terms are settled, credit-rejected, expired or withdrawn, permanently. For a
-    /// resubmission this is the original result.
+    /// resubmission this is the original result, with its [`ResultHandle::cancellation`].
     Final(ResultHandle),
     /// The identity has a final result with other terms, or the other party has withdrawn it. The
     /// handle holds the ledger's `conflict` outcome or that final result.
@@ -90,6 +103,11 @@ impl Resolution {
     /// executed first in its block, in which case the `mismatch` is that of another batch.
     pub fn is_superseded(&self) -> bool {
         self.result().is_superseded
+    }
+
+    /// Returns whether the submitted terms have settled earlier, and the operators have reversed them.
+    pub fn is_cancelled(&self) -> bool {
+        self.result().cancellation.is_some()
     }
 
     /// Returns the outcome for the submitted terms. It is never `Pending` or `Duplicate`.

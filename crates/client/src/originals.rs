@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 
 use hinterland_api_types::{ErrorCode, MAX_LEAF_INDEXES, ResultsRequest};
 use hinterland_client_core::submission::UpdateSink;
-use hinterland_types::Name;
-use tokio::sync::Semaphore;
+use hinterland_types::{Height, Name, Outcome};
+use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 
-use crate::delivery::{Delivery, Duplicate};
+use crate::delivery::{Delivery, Duplicate, QueuedTrade};
 use crate::inbox::Inbox;
+use crate::reader::CancellationCache;
 use crate::transport::NodeError;
-use crate::{ChainReader, Resolution, ResultHandle};
+use crate::{ChainReader, ReadErrorKind, Resolution, ResultHandle};
 
 const MAX_CONCURRENT_FETCHES: usize = 8;
 const MAX_CONCURRENT_SEARCHES: usize = 4;
@@ -31,6 +32,8 @@ pub(crate) struct OriginalFetcher {
     first_pass_permits: Semaphore,
     /// Separate, because the confirmation of an absence can wait for a node indefinitely.
     absence_permits: Semaphore,
+    /// The tasks that wait for the lock share the read of its holder.
+    cancellation_cache: Mutex<CancellationCache>,
 }
 
 impl OriginalFetcher {
@@ -43,6 +46,7 @@ impl OriginalFetcher {
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
             first_pass_permits: Semaphore::new(MAX_CONCURRENT_FIRST_PASSES),
             absence_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
+            cancellation_cache: Mutex::default(),
         })
     }
 
@@ -62,6 +66,7 @@ impl OriginalFetcher {
 
     /// Resolves `duplicates`, which have one height and are ordered by leaf.
     async fn resolve_duplicates(self: Arc<Self>, duplicates: Vec<Duplicate>) {
+        let min_height = self.reader.get_verified_height();
         let mut leaf_indexes = Vec::from_iter(duplicates.iter().map(|d| d.location.leaf_index));
         leaf_indexes.dedup();
         let request = ResultsRequest { height: duplicates[0].location.height, leaf_indexes };
@@ -84,7 +89,7 @@ impl OriginalFetcher {
             drop(permit);
             tokio::time::sleep(RETRY_DELAY).await;
         };
-        let mut delivery = Delivery::new(Instant::now());
+        let mut resolutions = Vec::new();
         for Duplicate { location, queued } in duplicates {
             let index = request.leaf_indexes.partition_point(|&leaf| leaf < location.leaf_index);
             let original = ResultHandle::new(results.clone(), index);
@@ -93,6 +98,57 @@ impl OriginalFetcher {
             } else {
                 Resolution::Conflict(original)
             };
+            resolutions.push((queued, resolution));
+        }
+        self.deliver_originals(resolutions, min_height).await;
+    }
+
+    /// Adds to each settlement its cancellation up to `min_height`, which is not below the block that
+    /// answered the submission.
+    async fn deliver_originals(
+        &self,
+        resolutions: Vec<(QueuedTrade, Resolution)>,
+        min_height: Height,
+    ) {
+        let (settled, others): (Vec<_>, Vec<_>) =
+            resolutions.into_iter().partition(|(_, answer)| answer.outcome() == Outcome::Settled);
+        self.deliver_resolutions(others);
+        if settled.is_empty() {
+            return;
+        }
+        let settlements = Vec::from_iter(settled.iter().map(|(queued, answer)| {
+            (self.reader.select_party(&queued.trade), answer.result().location())
+        }));
+        let cache = loop {
+            let mut cache = self.cancellation_cache.lock().await;
+            match cache.refresh_parties(&self.reader, settlements.clone(), min_height).await {
+                Ok(()) => break cache,
+                // A party has revoked this agent, which the ledger then answers for each trade.
+                Err(error) if error.kind == ReadErrorKind::Refused(ErrorCode::Forbidden) => {
+                    settled.into_iter().for_each(|(queued, _)| _ = self.inbox.push_trade(queued));
+                    return;
+                }
+                Err(error) => tracing::warn!(%error, "cancellations are unavailable"),
+            }
+            drop(cache);
+            tokio::time::sleep(RETRY_DELAY).await;
+        };
+        self.deliver_resolutions(settled.into_iter().map(|(queued, mut answer)| {
+            if let Resolution::Final(result) = &mut answer
+                && let Some(cancellation) = cache.cancellations.get(&result.location())
+            {
+                result.set_cancellation(cancellation.clone());
+            }
+            (queued, answer)
+        }));
+    }
+
+    fn deliver_resolutions(
+        &self,
+        resolutions: impl IntoIterator<Item = (QueuedTrade, Resolution)>,
+    ) {
+        let mut delivery = Delivery::new(Instant::now());
+        for (queued, resolution) in resolutions {
             delivery.add_resolution(queued, resolution);
         }
         delivery.send_updates(&self.inbox.queued_bytes);

@@ -10,6 +10,7 @@ from typing import Self
 
 from hinterland.accounts import Account, AccountList
 from hinterland.books import Book, Cancellation
+from hinterland.cancellations import CancellationChecker
 from hinterland.chain import Chain
 from hinterland.cursor import FeedCursor
 from hinterland.encoding import Json, encode_name
@@ -146,12 +147,10 @@ class Client:
             status = self._reader.find_trade(identity, deadline)
         else:
             status = self._reader.find_settled_trade(party, identity, day, deadline)
-        if status.result is not None and status.status == "settled":
-            cancellations = self._reader.list_cancellations(party, deadline, needs_trades=False)
-            locations = {(item.settlement_height, item.leaf_index) for item in cancellations}
-            if (status.result.height, status.result.leaf_index) in locations:
-                return TradeStatus("cancelled", result=status.result)
-        return status
+        if status.result is None:
+            return status
+        outcome = CancellationChecker(self._reader, self._signer.name).read_outcome(status.result, deadline)
+        return TradeStatus(outcome, result=status.result) if outcome == "cancelled" else status
 
     def list_cancellations(self, participant: str | None = None) -> list[Cancellation]:
         """Returns all cancelled trades of `participant`, by default the signer. It is proven that none is missing."""
@@ -160,7 +159,7 @@ class Client:
         deadline = self._prepare_read()
         _, directory = self._reader.get_directory(deadline)
         is_agent = participant != self._signer.name and self._signer.name in directory
-        return self._reader.list_cancellations(participant, deadline, needs_trades=not is_agent)
+        return self._reader.list_cancellations(participant, deadline, needs_trades=not is_agent)[0]
 
     def list_settled_trades(
         self, day: date, participant: str | None = None, *, height: int | None = None

@@ -169,12 +169,17 @@ class Reader:
 
         return self._call_nodes(request, deadline)
 
-    def list_cancellations(self, participant: str, deadline: float, *, needs_trades: bool) -> list[Cancellation]:
-        def request(node: str) -> list[Cancellation]:
+    def list_cancellations(
+        self, participant: str, deadline: float, *, needs_trades: bool
+    ) -> tuple[list[Cancellation], int]:
+        """Also returns the height of the latest block that has cancelled anyone's trade."""
+
+        def request(node: str) -> tuple[list[Cancellation], int]:
             path = f"/v1/accounts/{participant}/book"
             header, response = self._read_state(node, path, limits.MAX_BOOK_BYTES, with_cancellations="true")
             verify_book(self._chain.id, header, response, participant, with_paid=False)
-            return verify_cancellations(response["book"], response["cancellations"], needs_trades=needs_trades)
+            items = verify_cancellations(response["book"], response["cancellations"], needs_trades=needs_trades)
+            return items, response["proof"]["last_cancellation_height"]
 
         return self._call_nodes(request, deadline)
 

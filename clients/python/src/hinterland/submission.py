@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from functools import partial
 
+from hinterland.cancellations import CancellationChecker
 from hinterland.chain import Chain, compute_block_id
 from hinterland.cursor import FeedCursor
 from hinterland.encoding import Json
@@ -57,9 +58,12 @@ def select_timeout_s(chain: Chain, timeout_s: float | None) -> float:
 class Resolution:
     trade: Trade
     outcome: str
-    """A final outcome, `conflict`, a refusal, `superseded`, `pending` or `unknown`. Only the last two can change."""
+    """A final outcome, `conflict`, a refusal, `superseded`, `pending` or `unknown`. Only the last two can change.
+
+    A resubmitted trade that has settled, and that the operators have reversed, is `cancelled`.
+    """
     result: FinalResult | None = None
-    """Present if the outcome is `settled`, `credit_rejected`, `expired` or `withdrawn`."""
+    """Present if the outcome is `settled`, `cancelled`, `credit_rejected`, `expired` or `withdrawn`."""
     open_item: OpenItem | None = field(default=None, compare=False)
     """Set by `wait_until_resolved` for `pending` and `mismatch`: the fields that differ, and who has to act."""
 
@@ -119,6 +123,7 @@ class Submission:
         self._superseded: set[Identity] = set()
         self._batches: list[_OutstandingBatch] = []
         self._reads = ReadQueue()
+        self._cancellations = CancellationChecker(reader, signer.name)
         self._refusals = RefusalChecker(
             chain,
             signer.name,
@@ -126,7 +131,7 @@ class Submission:
             reader,
             self._reads,
             self._resolve_outcome,
-            self._resolve_final,
+            self._queue_original,
             self._queue_trades,
         )
         # The trades that were confirmed again after a `mismatch` that may have been for another submission.
@@ -454,7 +459,24 @@ class Submission:
             self._queue_trades(list(trades.values()))
             return
         for result in results:
+            self._queue_original(result)
+
+    def _queue_original(self, result: FinalResult) -> None:
+        """Resolves a resubmission with its original `result`, once it is known whether that is cancelled."""
+        if result.outcome == "settled":
+            self._reads.add_read(partial(self._check_cancellation, result), result.height)
+        else:
             self._resolve_final(result)
+
+    def _check_cancellation(self, result: FinalResult, deadline: float) -> None:
+        try:
+            self._resolve_final(result, self._cancellations.read_outcome(result, deadline))
+        except KeyRefusedError:
+            raise
+        except AccessDeniedError:
+            # A party has since revoked this agent. The ledger now gives its trade `unauthorised`.
+            if trade := self._unresolved.get(result.trade.identity):
+                self._queue_trades([trade])
 
     def _resolve_outcome(self, trade: Trade, outcome: str) -> None:
         if trade.identity in self._unresolved:
@@ -462,11 +484,11 @@ class Submission:
             if outcome != "pending":
                 del self._unresolved[trade.identity]
 
-    def _resolve_final(self, result: FinalResult) -> None:
+    def _resolve_final(self, result: FinalResult, outcome: str | None = None) -> None:
         identity = result.trade.identity
         self._over_quota.pop(identity, None)
         if trade := self._unresolved.pop(identity, None):
             is_same = trade == result.trade
             self._resolutions[identity] = (
-                Resolution(trade, result.outcome, result) if is_same else Resolution(trade, "conflict")
+                Resolution(trade, outcome or result.outcome, result) if is_same else Resolution(trade, "conflict")
             )

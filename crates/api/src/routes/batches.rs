@@ -186,10 +186,14 @@ async fn collect_results(
 
     // It lists no epoch proof, of which the response has one copy for all receipts.
     let chain = state.chain.to_genesis();
+    let view = state.wait_for_height(block.height()).await;
     let mut results = Vec::new();
     let mut originals = Vec::<(ResultLocation, usize)>::new();
     for (trade, &outcome) in batch.iter_trades().zip(outcomes) {
+        let mut cancellation = None;
         if let Outcome::Duplicate(location) = outcome {
+            let buyer_index = view.directory().find_participant_index(*trade.buyer);
+            cancellation = buyer_index.and_then(|index| view.find_cancellation(index, location));
             originals.push((location, results.len()));
         }
         let receipt = outcome.is_final().then(|| block.create_receipt(&chain, leaf_index));
@@ -197,9 +201,11 @@ async fn collect_results(
             trade_id: trade.to_trade_id(),
             outcome,
             receipt: receipt.flatten(),
+            cancellation_height: cancellation.map(|cancellation| cancellation.height),
         });
         leaf_index += u32::from(outcome.has_leaf());
     }
+    drop(view);
     // In order of height, each earlier block is rebuilt once.
     originals.sort_unstable();
     // The batch has executed, so an original that this node cannot load costs only its receipt.

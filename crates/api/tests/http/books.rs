@@ -145,4 +145,11 @@ async fn book_and_statement_report_a_cancellation_and_a_late_replacement() {
     response.cancellations.as_mut().unwrap()[0].details.as_mut().unwrap().trade.duration_min = 30;
     assert!(verify(&response).is_err());
     assert!(verify(&BookResponse { cancellations: Some(Vec::new()), ..response }).is_err());
+
+    let batch = server.sign_batch("exchange", vec![trade]);
+    let submission = server.post("/v1/batches?wait=true", "exchange", to_json(&batch));
+    server.accepted_batches.recv().await.unwrap();
+    server.finalize_block(&[batch]);
+    let response: Value = submission.await.parse();
+    assert_eq!(response["results"][0]["cancellation_height"], 3, "{response}");
 }

@@ -126,16 +126,20 @@ pub fn print_open_items(OpenItemsArgs { account, follow }: OpenItemsArgs) -> Res
 pub fn print_trade(args: TradeArgs) -> Result<()> {
     let identity =
         TradeIdentity { buyer: args.buyer, seller: args.seller, trade_id: args.trade_id };
-    let (session, receipt) = if let Some(day) = &args.day {
+    let (session, receipt, cancellation) = if let Some(day) = &args.day {
         let day = LocalDay::parse(day, &args.time_zone);
         let day = day.map_err(|error| UsageError(error.to_string()))?;
         let session = args.session.open()?;
         let receipt = require_settled_trade(&session, &identity, &day)?;
-        (session, receipt)
+        let cancellation = session.runtime.block_on(session.reader.find_cancellation(&receipt))?;
+        (session, receipt, cancellation)
     } else {
         let session = args.session.connect()?;
         match session.runtime.block_on(session.reader.find_trade(&identity))? {
-            TradeLookup::Final(receipt) => (session, *receipt),
+            TradeLookup::Final(receipt) => (session, *receipt, None),
+            TradeLookup::Cancelled(receipt, cancellation) => {
+                (session, *receipt, Some(*cancellation))
+            }
             TradeLookup::Pending => return print_json(&json!({"status": "pending"})),
             TradeLookup::Unknown => {
                 print_json(&json!({"status": "unknown", "is_proven": false}))?;
@@ -149,7 +153,6 @@ pub fn print_trade(args: TradeArgs) -> Result<()> {
     if let Some(path) = &args.receipt {
         ReceiptVerifier::new(session.chain.clone())?.save_receipt(path, &receipt)?;
     }
-    let cancellation = session.runtime.block_on(session.reader.find_cancellation(&receipt))?;
     let mut status = json!({
         "status": receipt.result,
         "height": receipt.height,

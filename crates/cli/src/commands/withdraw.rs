@@ -48,7 +48,10 @@ pub struct Args {
 
 /// What is known about one withdrawal.
 enum Status {
-    Final(Box<Receipt>),
+    Final {
+        receipt: Box<Receipt>,
+        is_cancelled: bool,
+    },
     /// The result's name, and an explanation.
     Open(String, &'static str),
 }
@@ -86,8 +89,10 @@ async fn withdraw_trades(args: &Args, identity: Identity) -> Result<()> {
              or a greater --timeout-s",
         );
         match status.unwrap_or(unknown) {
-            Status::Final(receipt) => {
-                let Receipt { result, height, .. } = *receipt;
+            Status::Final { receipt, is_cancelled } => {
+                let height = receipt.height;
+                let result =
+                    if is_cancelled { "cancelled".into() } else { receipt.result.to_string() };
                 let mut line = format!("{trade_id}\t{result}\t{buyer}\t{seller}\t{height}");
                 if let Some(output_directory) = &args.receipts {
                     match verifier.save_in_directory(output_directory, &receipt) {
@@ -96,7 +101,7 @@ async fn withdraw_trades(args: &Args, identity: Identity) -> Result<()> {
                     }
                 }
                 print_line(line)?;
-                if result != Outcome::Withdrawn {
+                if receipt.result != Outcome::Withdrawn {
                     failed_count += 1;
                     eprintln!("trade {identity}: its result {result} came first, and is final");
                 }
@@ -171,7 +176,11 @@ async fn withdraw_trade(
         if let Some(trade) = pending_terms {
             match client.withdraw_trade(trade)?.await? {
                 Resolution::Final(result) => {
-                    return Ok(Status::Final(result.create_receipt().into()));
+                    let is_cancelled = result.cancellation().is_some();
+                    return Ok(Status::Final {
+                        receipt: result.create_receipt().into(),
+                        is_cancelled,
+                    });
                 }
                 Resolution::Refused(result) => return Ok(explain_refusal(result.outcome())),
                 Resolution::Conflict(_) => {}
@@ -182,8 +191,9 @@ async fn withdraw_trade(
             permit = lookup_permits.acquire() => Some(permit?),
             _ = async { bypass_interval.lock().await.tick().await } => None,
         };
-        let receipt = match reader.find_trade(identity).await? {
-            TradeLookup::Final(receipt) => receipt,
+        let (receipt, is_cancelled) = match reader.find_trade(identity).await? {
+            TradeLookup::Final(receipt) => (receipt, false),
+            TradeLookup::Cancelled(receipt, _) => (receipt, true),
             TradeLookup::Pending if reader.find_pending_terms(name, identity).await?.is_some() => {
                 continue;
             }
@@ -191,7 +201,7 @@ async fn withdraw_trade(
         };
         drop(permit);
         if reader.is_retained_at(&receipt.trade, Timestamp::now()) {
-            return Ok(Status::Final(receipt));
+            return Ok(Status::Final { receipt, is_cancelled });
         }
         // The identity is free, and a batch that reuses it may be on its way.
         if Instant::now() >= watch_end {
@@ -200,7 +210,7 @@ async fn withdraw_trade(
                  delivery_start {}. A later trade with this trade_id can still settle",
                 receipt.trade.delivery_start
             );
-            return Ok(Status::Final(receipt));
+            return Ok(Status::Final { receipt, is_cancelled });
         }
         sleep_until(watch_end.min(Instant::now() + WATCH_INTERVAL)).await;
     }

@@ -132,7 +132,7 @@ impl OriginalFetcher {
 
     /// Resolves `submissions` from the blocks of their delivery windows.
     async fn search_blocks(self: Arc<Self>, submissions: Vec<(QueuedTrade, Resolution)>) {
-        let chain = self.reader.chain();
+        let (chain, min_height) = (self.reader.chain(), self.reader.get_verified_height());
         let windows = submissions.iter().map(|(queued, answer)| {
             compute_result_heights(&chain, &queued.trade, answer.result().header())
         });
@@ -141,10 +141,12 @@ impl OriginalFetcher {
         let search = ResultSearch::new(&self.reader, &queries, heights.unwrap_or_default());
         let mut submissions = Vec::from_iter(submissions.into_iter().map(Some));
         let mut run = std::pin::pin!(self.run_search(&search));
+        // They are separate tasks, because the search makes progress only while it is polled.
+        let mut deliveries = JoinSet::new();
         // An absence can take long to confirm, which must not delay the results that have been found.
         while submissions.iter().any(Option::is_some) {
             let status = timeout(DELIVERY_INTERVAL, &mut run).await;
-            let mut delivery = Delivery::new(Instant::now());
+            let mut resolutions = Vec::new();
             for (submission, result) in submissions.iter_mut().zip(search.list_results()) {
                 let is_decided = result.is_some() || status.is_ok();
                 let Some((queued, answer)) = submission.take_if(|_| is_decided) else { continue };
@@ -157,10 +159,15 @@ impl OriginalFetcher {
                     *result.trade() == queued.trade
                         && self.is_original(result.outcome(), result.submitter())
                 });
-                delivery.add_resolution(queued, original.map_or(answer, Resolution::Final));
+                resolutions.push((queued, original.map_or(answer, Resolution::Final)));
             }
-            delivery.send_updates(&self.inbox.queued_bytes);
+            if !resolutions.is_empty() {
+                let fetcher = self.clone();
+                deliveries
+                    .spawn(async move { fetcher.deliver_originals(resolutions, min_height).await });
+            }
         }
+        while deliveries.join_next().await.is_some() {}
     }
 
     /// Cancels no page, because one can take long on a slow link.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Read, Seek, Write};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use hinterland_api_types::BookResponse;
 use hinterland_types::{
     BlockHeader, Cancellation, Height, Name, Outcome, Receipt, ResultLocation, Trade, TradeEvent,
@@ -17,6 +17,63 @@ const MAX_CONCURRENT_READS: usize = 8;
 
 /// The cancellations of one participant, and the latest block that has cancelled anyone's trade.
 type CancellationList = (Vec<Cancellation>, Height);
+
+/// Verified cancellations, which are read again only after a block that has cancelled a trade.
+#[derive(Default)]
+pub(crate) struct CancellationCache {
+    pub cancellations: HashMap<ResultLocation, Cancellation>,
+    /// The height up to which each party's cancellations are complete.
+    read_heights: HashMap<Name, Height>,
+    /// The latest height of any read.
+    height: Height,
+    /// The latest block up to `height` that has cancelled anyone's trade.
+    last_cancellation_height: Height,
+}
+
+impl CancellationCache {
+    /// Adds the cancellations of `settlements` up to at least `min_height`.
+    pub async fn refresh_parties(
+        &mut self,
+        reader: &ChainReader,
+        settlements: impl IntoIterator<Item = (Name, ResultLocation)>,
+        min_height: Height,
+    ) -> Result<(), ReadError> {
+        let mut first_heights = BTreeMap::<_, Height>::new();
+        for (party, location) in settlements {
+            let height = first_heights.entry(party).or_insert(location.height());
+            *height = location.height().min(*height);
+        }
+        let Some(&first_party) = first_heights.keys().next() else { return Ok(()) };
+        if self.height < min_height.max(Height(1)) {
+            // An agent can read its own book even after a party has revoked it.
+            let name = reader.credentials().get_name();
+            let participant =
+                name.filter(|&name| reader.get_directory().find_participant(name).is_some());
+            let party = participant.unwrap_or(first_party);
+            self.insert_list(party, reader.read_cancellations(party, min_height).await?);
+        }
+        first_heights.retain(|party, first_height| {
+            let read_height = self.read_heights.get(party).copied().unwrap_or_default();
+            read_height.max(*first_height) < self.last_cancellation_height
+        });
+        let reads = stream::iter(first_heights.into_keys()).map(|party| {
+            reader.read_cancellations(party, min_height).map_ok(move |list| (party, list))
+        });
+        let mut reads = reads.buffer_unordered(MAX_CONCURRENT_READS);
+        while let Some((party, list)) = reads.try_next().await? {
+            self.insert_list(party, list);
+        }
+        Ok(())
+    }
+
+    fn insert_list(&mut self, party: Name, list: Verified<CancellationList>) {
+        let Verified { height, value: (cancellations, last_cancellation_height) } = list;
+        self.cancellations.extend(cancellations.into_iter().map(|item| (item.location, item)));
+        self.read_heights.insert(party, height);
+        self.height = self.height.max(height);
+        self.last_cancellation_height = self.last_cancellation_height.max(last_cancellation_height);
+    }
+}
 
 /// Iterates over verified settlements in order, and then over the cancellations in order.
 pub struct TradeEvents<S> {
@@ -50,8 +107,7 @@ impl ChainReader {
         Ok(Verified { height, value: value.0 })
     }
 
-    /// `None` proves that the trade of `receipt` is not cancelled at the verified height, which
-    /// [`ChainReader::find_trade`] has brought up to date unless the chain is stalled.
+    /// `None` proves that the trade of `receipt` is not cancelled at the verified height.
     pub async fn find_cancellation(
         &self,
         receipt: &Receipt,
@@ -74,26 +130,9 @@ impl ChainReader {
         &self,
         settlements: impl IntoIterator<Item = (Name, ResultLocation)>,
     ) -> Result<HashMap<ResultLocation, Cancellation>, ReadError> {
-        let mut first_heights = BTreeMap::<_, Height>::new();
-        for (party, location) in settlements {
-            let height = first_heights.entry(party).or_insert(location.height());
-            *height = location.height().min(*height);
-        }
-        let Some(&first_party) = first_heights.keys().next() else { return Ok(HashMap::new()) };
-        // An agent can read its own book even after a party has revoked it.
-        let name = self.credentials().get_name();
-        let participant =
-            name.filter(|&name| self.get_directory().find_participant(name).is_some());
-        let first_party = participant.unwrap_or(first_party);
-        first_heights.remove(&first_party);
-        let min_height = self.get_verified_height();
-        let (own, last_height) = self.read_cancellations(first_party, min_height).await?.value;
-        first_heights.retain(|_, height| *height < last_height);
-        let reads = stream::iter(first_heights.into_keys())
-            .map(|party| self.read_cancellations(party, min_height));
-        let others: Vec<_> = reads.buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
-        let cancellations = own.into_iter().chain(others.into_iter().flat_map(|list| list.value.0));
-        Ok(cancellations.map(|cancellation| (cancellation.location, cancellation)).collect())
+        let mut cache = CancellationCache::default();
+        cache.refresh_parties(self, settlements, self.get_verified_height()).await?;
+        Ok(cache.cancellations)
     }
 
     /// Like [`ChainReader::read_settled_trades`], with each block's time, and with the cancellations

@@ -13,7 +13,8 @@ use futures_util::stream::FuturesUnordered;
 use hinterland_api_types::{ErrorCode, TradeQuery, TradeResponse};
 use hinterland_client_core::quorum::{Quorum, QuorumRead};
 use hinterland_types::{
-    Height, Name, NodeId, ProofError, QuarterHour, Receipt, Role, Timestamp, Trade, TradeIdentity,
+    Cancellation, Height, Name, NodeId, ProofError, QuarterHour, Receipt, Role, Timestamp, Trade,
+    TradeIdentity,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -26,7 +27,7 @@ use crate::transport::NodeError;
 const RESULT_RETENTION: Duration =
     Duration::from_millis(QuarterHour::RESULT_RETENTION as u64 * QuarterHour::LENGTH_MS);
 
-/// The state of the latest trade with an identity. Only `Final` has a proof.
+/// The state of the latest trade with an identity. Only `Final` and `Cancelled` have a proof.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum TradeLookup {
     /// Unproven: neither f + 1 validators nor any archive knows the trade. Without archives, those
@@ -34,12 +35,22 @@ pub enum TradeLookup {
     Unknown,
     /// f + 1 validators report a pending confirmation.
     Pending,
+    /// If the trade has settled, it is proven not to be cancelled.
     Final(Box<Receipt>),
+    /// The trade has settled, as the receipt proves, and the operators have reversed it.
+    Cancelled(Box<Receipt>, Box<Cancellation>),
 }
 
 impl TradeLookup {
     pub fn is_proven(&self) -> bool {
-        matches!(self, Self::Final(_))
+        matches!(self, Self::Final(_) | Self::Cancelled(..))
+    }
+
+    pub fn into_receipt(self) -> Option<Receipt> {
+        match self {
+            Self::Final(receipt) | Self::Cancelled(receipt, _) => Some(*receipt),
+            Self::Pending | Self::Unknown => None,
+        }
     }
 }
 
@@ -81,6 +92,17 @@ impl ChainReader {
     /// Fails if an archive that does not answer may be the only node that knows the latest trade, or
     /// if there is no archive and the search of the blocks exceeds `read_timeout`.
     pub async fn find_trade(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
+        match self.find_latest_result(identity).await? {
+            TradeLookup::Final(receipt) => Ok(match self.find_cancellation(&receipt).await? {
+                Some(cancellation) => TradeLookup::Cancelled(receipt, cancellation.into()),
+                None => TradeLookup::Final(receipt),
+            }),
+            lookup => Ok(lookup),
+        }
+    }
+
+    /// Returns `Final` for a cancelled trade too.
+    async fn find_latest_result(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
         let min_height = self.refresh_height().await;
         // A retained result is the latest at any height.
         if !self.has_min_height()

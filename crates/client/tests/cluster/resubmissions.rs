@@ -399,3 +399,43 @@ async fn replacement_of_a_client_that_starts_from_a_lagging_node_follows_an_earl
     let mut submission = later_client.replace_trade(second).unwrap();
     assert!(wait_for(submission.wait_until_pending()).await, "the later replacement is refused");
 }
+
+async fn cancel_trade(cluster: &Cluster, client: &Client, trade: &Trade) {
+    let receipt = client.reader().find_trade(&trade.to_identity()).await.unwrap().into_receipt();
+    let Receipt { height, leaf_index, .. } = receipt.unwrap();
+    let (trade, location) = (trade.clone().into(), ResultLocation { height, leaf_index });
+    let action = AdminAction::CancelTrade { trade, location, epoch: Epoch(0), replacement: None };
+    apply_action(cluster, client.reader(), action).await;
+}
+
+#[tokio::test]
+async fn resubmission_and_lookup_report_each_new_cancellation() {
+    let cluster = Cluster::start();
+    let trades = ["a", "b"].map(|trade_id| cluster.create_trade(trade_id));
+    let clients = ["exchange", "utility-001"].map(|name| cluster.create_client(name));
+    join_all(trades.iter().map(|trade| resolve_trade(&clients[0], trade.clone()))).await;
+    for cancelled_count in 0..=trades.len() {
+        for client in &clients {
+            for (index, trade) in trades.iter().enumerate() {
+                let resolution = resolve_trade(client, trade.clone()).await;
+                assert_eq!(resolution.outcome(), Outcome::Settled);
+                assert_eq!(resolution.is_cancelled(), index < cancelled_count);
+                let lookup = client.reader().find_trade(&trade.to_identity()).await.unwrap();
+                assert_eq!(matches!(lookup, TradeLookup::Cancelled(..)), index < cancelled_count);
+            }
+        }
+        if let Some(trade) = trades.get(cancelled_count) {
+            cancel_trade(&cluster, &clients[0], trade).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn resubmission_reports_the_cancellation_of_a_result_that_the_validators_have_dropped() {
+    for archive_count in [0, 1] {
+        let (cluster, delivery_start) = start_old_chain(archive_count);
+        let (trade, client) = settle_old_trade(&cluster, delivery_start).await;
+        cancel_trade(&cluster, &client, &trade).await;
+        assert!(resolve_trade(&client, trade).await.is_cancelled());
+    }
+}

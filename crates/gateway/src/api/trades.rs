@@ -64,9 +64,10 @@ pub async fn get_trade(
         TradeLookup::Unknown => ("unknown".into(), None, None),
         TradeLookup::Pending => ("pending".into(), None, None),
         TradeLookup::Final(found) => {
-            let cancellation = state.reader.find_cancellation(&found).await?;
-            let status = cancellation.map_or(found.result.to_string(), |_| "cancelled".into());
-            (status, Some(found.height), Some(found.trade))
+            (found.result.to_string(), Some(found.height), Some(found.trade))
+        }
+        TradeLookup::Cancelled(found, _) => {
+            ("cancelled".into(), Some(found.height), Some(found.trade))
         }
     };
     let mut submissions = match &state.outbox {
@@ -133,10 +134,7 @@ pub async fn get_receipt(
 ) -> ApiResult<Json<Receipt>> {
     let ReceiptParameters { buyer, seller, trade_id, delivery_start } = parameters;
     let identity = TradeIdentity { buyer, seller, trade_id };
-    let latest = match state.reader.find_trade(&identity).await? {
-        TradeLookup::Final(receipt) => Some(*receipt),
-        TradeLookup::Pending | TradeLookup::Unknown => None,
-    };
+    let latest = state.reader.find_trade(&identity).await?.into_receipt();
     let receipt = match delivery_start {
         Some(start) if latest.as_ref().is_none_or(|r| r.trade.delivery_start != start) => {
             let party = if state.name == seller { seller } else { buyer };

@@ -262,7 +262,7 @@ async fn find_current_terms(state: &GatewayState, identity: TradeIdentity) -> Ap
         return Ok(trade);
     }
     match (state.reader.find_trade(&identity).await?, history.last()) {
-        (TradeLookup::Final(receipt), _) => Ok(receipt.trade),
+        (TradeLookup::Final(receipt) | TradeLookup::Cancelled(receipt, _), _) => Ok(receipt.trade),
         (_, Some(submission)) => Ok(submission.trade.clone()),
         (_, None) => Err(ErrorCode::NotFound
             .with_message(format_args!("{} has no confirmation of trade {identity}", state.name))),

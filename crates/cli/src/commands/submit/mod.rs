@@ -92,15 +92,13 @@ pub fn run(args: Args) -> Result<()> {
     let is_interrupted = intercept_termination()?;
     let output = ReceiptOutput::create(&args, &identity.chain)?;
     let mut sender = FileSender::new(&args, &trades, output);
-    let check_error =
-        runtime.block_on(submit_file(&args, identity, &trades, &mut sender, &is_interrupted))?;
+    runtime.block_on(submit_file(&args, identity, &trades, &mut sender, &is_interrupted))?;
     let FileSender { statuses, output, write_error, .. } = sender;
     // A repeated row is sent once, and is reported with the result of its first occurrence.
     if let repeated_count @ 1.. = trades.row_count() - trades.trade_count() {
         eprintln!("{repeated_count} rows repeat an earlier row, and are not further trades");
     }
     let result = report_statuses(&trades, &statuses, &output, args.replace);
-    let result = result.and(check_error.map_or(Ok(()), Err));
     let context = "receipts are missing; run the command again to save them";
     write_error.map_or(result, |error| Err(error.context(context)))
 }
@@ -139,14 +137,13 @@ async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Re
     }
 }
 
-/// The inner error leaves the results valid, so they are still reported.
 async fn submit_file(
     args: &Args,
     Identity { chain, name, key }: Identity,
     trades: &TradeList,
     sender: &mut FileSender<'_>,
     is_interrupted: &AtomicBool,
-) -> Result<Option<anyhow::Error>> {
+) -> Result<()> {
     // Rows wait for quota as long as the command waits for results.
     let options =
         ClientOptions { quota_timeout: Duration::MAX, ..args.connection.create_options(&chain)? };
@@ -160,17 +157,11 @@ async fn submit_file(
     };
     let (client, refusals) = tokio::select! {
         result = preparation => result?,
-        () = wait_until_interrupted(is_interrupted) => return Ok(None),
+        () = wait_until_interrupted(is_interrupted) => return Ok(()),
     };
     for (index, outcome) in refusals {
         sender.statuses[index].outcome = Some(outcome);
     }
     sender.send_trades(&client, name, is_interrupted).await;
-    tokio::select! {
-        result = sender.mark_cancelled_trades(client.reader(), name) => {
-            let context = "it is unknown whether the operators have cancelled a settled trade";
-            Ok(result.context(context).err())
-        }
-        () = wait_until_interrupted(is_interrupted) => Ok(None),
-    }
+    Ok(())
 }

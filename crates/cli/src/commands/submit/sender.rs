@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use hinterland_client::{ChainReader, Client, ReadError, Resolution, SubmitError, Updates};
+use hinterland_client::{Client, Resolution, SubmitError, Updates};
 use hinterland_trade_import::TradeList;
 use hinterland_types::{Intent, Name, Outcome};
 use tokio::sync::mpsc;
@@ -107,24 +107,6 @@ impl<'a> FileSender<'a> {
         reporter.report_unsettled(&mut self.statuses).await;
     }
 
-    /// A resubmission gets the original result, which does not show a later cancellation.
-    pub async fn mark_cancelled_trades(
-        &mut self,
-        reader: &ChainReader,
-        name: Name,
-    ) -> Result<(), ReadError> {
-        let settlements = self.statuses.iter().enumerate().filter_map(|(index, status)| {
-            let [&buyer, &seller, _] = self.trades.get_names(index);
-            Some((if seller == name { seller } else { buyer }, status.location?))
-        });
-        let cancellations = reader.find_cancellations(settlements).await?;
-        for status in &mut self.statuses {
-            status.is_cancelled =
-                status.location.is_some_and(|location| cancellations.contains_key(&location));
-        }
-        Ok(())
-    }
-
     /// Returns whether `updates` have anything new.
     fn apply_updates(&mut self, updates: Updates) -> bool {
         let Updates { resolutions, pending_tags, over_quota_tags, .. } = updates;
@@ -142,9 +124,9 @@ impl<'a> FileSender<'a> {
             let status = self.record_answer(*tag);
             status.outcome = Some(resolution.outcome());
             status.is_superseded = resolution.is_superseded();
+            status.is_cancelled = resolution.is_cancelled();
             // A refusal or a conflict gets no receipt.
             if let Resolution::Final(result) = resolution {
-                status.location = (result.outcome() == Outcome::Settled).then(|| result.location());
                 final_results.push((*tag as usize, result));
             }
         }

@@ -5,7 +5,7 @@ use std::io::Write;
 
 use anyhow::{Result, ensure};
 use hinterland_trade_import::TradeList;
-use hinterland_types::{Height, Outcome, ResultLocation};
+use hinterland_types::{Height, Outcome};
 
 use super::receipts::ReceiptOutput;
 use crate::terminal::open_standard_output;
@@ -18,8 +18,6 @@ pub struct TradeStatus {
     /// Whether the ledger has executed it, even if it waits for quota.
     pub has_answer: bool,
     pub is_superseded: bool,
-    /// The leaf of a `settled` result.
-    pub location: Option<ResultLocation>,
     pub is_cancelled: bool,
 }
 

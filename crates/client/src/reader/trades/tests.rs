@@ -108,10 +108,12 @@ async fn find_trade(
     let reader = connect_to_nodes(chain, Duration::ZERO, options, respond).await;
     reader.set_min_height(height);
     reader.0.preferred_index.store(0, std::sync::atomic::Ordering::Relaxed);
-    Some(match reader.find_trade(&receipts[0].trade.to_identity()).await.ok()? {
+    Some(match reader.find_latest_result(&receipts[0].trade.to_identity()).await.ok()? {
         TradeLookup::Unknown => UNKNOWN,
         TradeLookup::Pending => Pending,
-        TradeLookup::Final(receipt) => Settled(receipts.iter().position(|r| *r == *receipt)?),
+        TradeLookup::Final(receipt) | TradeLookup::Cancelled(receipt, _) => {
+            Settled(receipts.iter().position(|r| *r == *receipt)?)
+        }
     })
 }
 
