@@ -70,6 +70,7 @@ impl ProvableBlock {
         let FinalizedBlock { block, results, proof } = finalized;
         let byte_count = block.count_payload_bytes()
             + (results.outcomes.len() + results.expired.len()) * BYTES_PER_CONFIRMATION
+            + results.clearing.estimate_memory_bytes()
             + tree.leaf_count() as usize * BYTES_PER_LEAF
             + proof.headers.len() * BYTES_PER_HEADER;
         Self { block, proof, tree, byte_count, preparation: OnceCell::new() }
@@ -386,3 +387,6 @@ impl BlockSource {
         require_stored(receipt, location.height, &self.get_store())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -70,6 +70,16 @@ pub struct ClearingResults {
 }
 
 impl ClearingResults {
+    /// Omits the text of references and trade ids, which is in the block's transactions too.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let count_list_bytes = |entries: &Vec<ClearingEntry>| {
+            size_of::<(u32, Vec<ClearingEntry>)>() + entries.capacity() * size_of::<ClearingEntry>()
+        };
+        self.entries.values().map(count_list_bytes).sum::<usize>()
+            + size_of_val(&self.row_outcomes[..])
+            + size_of_val(&self.booked_trades[..])
+    }
+
     /// Checks that no part lies outside the leaves of the block, so that `results_root` covers all.
     pub(crate) fn check_shape(
         &self,
