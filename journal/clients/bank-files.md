@@ -11,6 +11,14 @@
 | The message id of an order | The same for every export of a cycle | An id that follows the content would change after a partial import, and the bank would pay the rest twice |
 | XML | `roxmltree` to read, `quick-xml` to write | Elements are found by local name, so one reader serves the versions. Types generated from a schema would bind it to one |
 
+## What a tester found
+
+| Defect | Fix |
+|---|---|
+| The reference held only numbers. After a restore, two admissions in another order gave one member's payment to the other | Its tag is a digest of the chain id, the cycle's id and the member's name. With the epoch instead, every reference of a repeated cycle would change, although the members have already paid with them |
+| An entry that listed one of its two transactions was booked in full to that member | Such an entry is unmatched, and so is one whose only transaction has another amount |
+| Two unmatched transactions of one entry had one reference, so the second was `already_recorded` | The suffix is the amount and a count. A digest of the texts could differ between a notification and a statement, and book the payment twice |
+
 ## Checks
 
 The Python tests validate pain.001 against the ISO schema that the package `sepaxml` ships, with and without BICs, and compare one import with the parser `pycamt`.

@@ -82,9 +82,16 @@ impl ObligationIndex<'_> {
         };
         let participant = self.participants.get(reference.participant_index as usize);
         let cycle = self.cycles.get((reference.cycle_number as usize).wrapping_sub(1));
-        match participant.zip(cycle).filter(|_| reference.is_of_chain(self.chain_id)) {
+        let is_named = |&(&participant, cycle): &(&Name, &Cycle)| {
+            let (cycle, participant) =
+                ((cycle.cycle_number, cycle.cycle), (reference.participant_index, participant));
+            ObligationReference::new(self.chain_id, cycle, participant) == reference
+        };
+        match participant.zip(cycle).filter(is_named) {
             Some((&participant, cycle)) => Ok((reference, participant, cycle.cycle)),
-            None => Err(format!("reference {reference} is not of this chain")),
+            None => Err(format!(
+                "reference {reference} is not of this chain, or is from before a restore"
+            )),
         }
     }
 }

@@ -10,6 +10,7 @@ from hinterland.encoding import (
     AMOUNT_SCALE,
     Json,
     convert_to_units,
+    encode_name,
     encode_time,
     encode_u32,
     encode_u64,
@@ -70,9 +71,11 @@ class Book:
     """In the order of the cycles: the unpaid ones and, if they were requested, the paid ones."""
 
 
-def format_reference(chain_id: bytes, cycle_number: int, participant_index: int) -> str:
+def format_reference(chain_id: bytes, obligation: Json, book: Json) -> str:
     """Returns the ISO 11649 creditor reference of an obligation."""
-    body = f"{chain_id[:3].hex().upper()}{cycle_number:010}{participant_index:05}"
+    names = encode_name(obligation["cycle"]) + encode_name(book["participant"])
+    tag = formats.compute_hash("hinterland/obligation-reference", chain_id + names)[:3]
+    body = f"{tag.hex().upper()}{obligation['cycle_number']:010}{book['participant_index']:05}"
     digits = "".join(str(int(character, 36)) for character in body + "RF00")
     return f"RF{98 - int(digits) % 97:02}{body}"
 
@@ -149,7 +152,7 @@ def verify_book(chain_id: bytes, header: Json, response: Json, participant: str,
             item["direction"],
             parse_decimal(item["amount"]),
             parse_decimal(item["paid_amount"]),
-            format_reference(chain_id, item["cycle_number"], book["participant_index"]),
+            format_reference(chain_id, item, book),
         )
         for item in sorted(items, key=lambda item: item["cycle_number"])
     ]

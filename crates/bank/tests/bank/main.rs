@@ -2,7 +2,7 @@ mod payouts;
 mod statements;
 mod tables;
 
-use hinterland_types::testing::parse_name;
+use hinterland_types::testing::{get_utility_name, parse_name};
 use hinterland_types::*;
 
 const CHAIN_ID: ChainId = ChainId([0xab; 32]);
@@ -26,6 +26,7 @@ fn create_cycle() -> Cycle {
     }
 }
 
-fn get_reference(participant_index: usize) -> ObligationReference {
-    ObligationReference::new(CHAIN_ID, 1, participant_index)
+fn get_reference(participant_index: u16) -> ObligationReference {
+    let participant = (participant_index.into(), get_utility_name(participant_index));
+    ObligationReference::new(CHAIN_ID, (1, parse_name("monday")), participant)
 }

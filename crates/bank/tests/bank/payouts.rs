@@ -15,7 +15,7 @@ fn list_obligations() -> Vec<ObligationReport> {
         let [amount, paid_amount] = [amount, paid_amount].map(parse_amount);
         let obligation =
             Obligation { cycle, cycle_number, value_date, direction, amount, paid_amount };
-        let (participant, reference) = (get_utility_name(index), get_reference(index.into()));
+        let (participant, reference) = (get_utility_name(index), get_reference(index));
         ObligationReport { participant, obligation, status: obligation.get_status(), reference }
     };
     lines.into_iter().zip(0..).map(create_report).collect()

@@ -98,7 +98,11 @@ fn reference_is_found_wherever_and_however_a_bank_writes_it() {
 fn entry_that_is_no_certain_payment_is_unmatched_with_its_reason() {
     let reference = get_reference(1).to_string();
     let statement = wrap_entries(&create_entry("10.50", &[create_remittance(&reference)]));
-    let other_chain = ObligationReference::new(ChainId::ZERO, 1, 1).to_string();
+    let format_reference = |chain_id, cycle, participant| {
+        ObligationReference::new(chain_id, (1, parse_name(cycle)), (1, parse_name(participant)))
+            .to_string()
+    };
+    let other_chain = format_reference(ChainId::ZERO, "monday", "utility-001");
     for (old, new, expected) in [
         ("BOOK", "PDNG", "its status is PDNG"),
         ("<Sts>", "<RvslInd>true</RvslInd><Sts>", "it reverses"),
@@ -114,6 +118,8 @@ fn entry_that_is_no_certain_payment_is_unmatched_with_its_reason() {
         ("10.50", "10.505", "whole cents"),
         ("10.50", "0", "must be positive"),
         ("00001<", "00000<", "no valid reference"),
+        (&reference, &format_reference(CHAIN_ID, "monday", "north"), "before a restore"),
+        (&reference, &format_reference(CHAIN_ID, "friday", "utility-001"), "before a restore"),
         (&reference, &other_chain, "not of this chain"),
         (&reference, &get_reference(2).to_string(), "not of this chain"),
         (&reference, &format!("{reference} {}", get_reference(0)), "several obligations"),

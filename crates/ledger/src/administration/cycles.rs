@@ -20,7 +20,7 @@ impl Transition<'_> {
         let mut lines = Vec::new();
         for index in 0..self.parent.directory.participants().len() {
             let Some(line) = self.compute_cycle_line(index) else { continue };
-            let CycleLine { direction, amount, .. } = line;
+            let CycleLine { participant, direction, amount } = line;
             self.clearing.edit_book(index).store_obligation(Obligation {
                 cycle,
                 cycle_number,
@@ -29,7 +29,11 @@ impl Transition<'_> {
                 amount,
                 paid_amount: Amount(0),
             });
-            let reference = ObligationReference::new(self.chain.id(), cycle_number, index);
+            let reference = ObligationReference::new(
+                self.chain.id(),
+                (cycle_number, cycle),
+                (index as u32, participant),
+            );
             let event =
                 ClearingEvent::Obligation { cycle, value_date, direction, amount, reference };
             self.post_entry(index, direction.get_cash_change(amount), event);

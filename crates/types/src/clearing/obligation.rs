@@ -74,8 +74,8 @@ impl TrieEntry for Obligation {
 /// characters. Its check digits expose a typing error, and its tag the reference of another chain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ObligationReference {
-    /// The first bytes of the chain id.
-    chain_tag: [u8; 3],
+    /// A digest of the chain id and the two names, because a restore can give the numbers to others.
+    tag: [u8; 3],
     pub cycle_number: u32,
     pub participant_index: u32,
 }
@@ -83,21 +83,21 @@ pub struct ObligationReference {
 impl ObligationReference {
     pub const LENGTH: usize = 25;
 
-    pub fn new(chain_id: ChainId, cycle_number: u32, participant_index: usize) -> Self {
-        let [first, second, third, ..] = chain_id.0;
-        let participant_index = participant_index as u32;
-        Self { chain_tag: [first, second, third], cycle_number, participant_index }
-    }
-
-    pub fn is_of_chain(&self, chain_id: ChainId) -> bool {
-        chain_id.0.starts_with(&self.chain_tag)
+    pub fn new(
+        chain_id: ChainId,
+        (cycle_number, cycle): (u32, Name),
+        (participant_index, participant): (u32, Name),
+    ) -> Self {
+        let Hash([first, second, third, ..]) =
+            Hash::of_value("hinterland/obligation-reference", &(chain_id, cycle, participant));
+        Self { tag: [first, second, third], cycle_number, participant_index }
     }
 }
 
 impl fmt::Display for ObligationReference {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let chain_tag = hex::encode_upper(self.chain_tag);
-        let body = format!("{chain_tag}{:010}{:05}", self.cycle_number, self.participant_index);
+        let tag = hex::encode_upper(self.tag);
+        let body = format!("{tag}{:010}{:05}", self.cycle_number, self.participant_index);
         // ISO 7064 MOD 97-10, in which a letter stands for two digits.
         let values = body.chars().chain("RF00".chars()).filter_map(|c| c.to_digit(36));
         let remainder =
@@ -112,7 +112,7 @@ impl FromStr for ObligationReference {
     fn from_str(text: &str) -> Result<Self, ParseError> {
         let parse_fields = || {
             Some(Self {
-                chain_tag: hex::decode(text.get(4..10)?).ok()?.try_into().ok()?,
+                tag: hex::decode(text.get(4..10)?).ok()?.try_into().ok()?,
                 cycle_number: text.get(10..20)?.parse().ok()?,
                 participant_index: text.get(20..)?.parse().ok()?,
             })
@@ -137,15 +137,14 @@ pub struct ObligationReport {
 
 impl ObligationReport {
     pub fn new(chain_id: ChainId, book: &Book, obligation: Obligation) -> Self {
-        let participant_index = book.participant_index as usize;
         Self {
             participant: book.participant,
             obligation,
             status: obligation.get_status(),
             reference: ObligationReference::new(
                 chain_id,
-                obligation.cycle_number,
-                participant_index,
+                (obligation.cycle_number, obligation.cycle),
+                (book.participant_index, book.participant),
             ),
         }
     }

@@ -65,7 +65,11 @@ fn summary_has_only_its_own_entry_and_the_receipt_names_the_signers() {
         value_date: VALUE_DATE,
         direction: FromParticipant,
         amount: Amount(50 * UNIT),
-        reference: ObligationReference::new(chain.id(), 1, 0),
+        reference: ObligationReference::new(
+            chain.id(),
+            (1, parse_name("c")),
+            (0, get_utility_name(0)),
+        ),
     };
     let expected = ClearingEntry { transaction_id, cash_change: Amount(50 * UNIT), event };
     let decoded: ProvenResults = borsh::from_slice(&encode(&proven)).unwrap();
@@ -122,14 +126,12 @@ fn cycle_of_the_greatest_number_of_participants_has_an_obligation_for_each() {
 #[test]
 fn obligation_reference_has_iso_11649_check_digits() {
     // The expected digits are `98 - int("101112131415" + "000000001200345" + "271500") % 97`.
-    let mut chain_id = ChainId::ZERO;
-    chain_id.0[..3].copy_from_slice(&[0xab, 0xcd, 0xef]);
-    let reference = ObligationReference::new(chain_id, 12, 345);
+    let reference: ObligationReference = "RF45ABCDEF000000001200345".parse().unwrap();
+    assert_eq!((reference.cycle_number, reference.participant_index), (12, 345));
     let text = reference.to_string();
     assert_eq!(
         (text.as_str(), text.len()),
         ("RF45ABCDEF000000001200345", ObligationReference::LENGTH)
     );
-    assert_eq!(text.parse(), Ok(reference));
     assert!(text.replace("345", "354").parse::<ObligationReference>().is_err());
 }
