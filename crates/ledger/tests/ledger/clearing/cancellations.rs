@@ -122,6 +122,7 @@ fn refused_replacement_leaves_the_original_settled() {
 fn cancellation_of_a_block_that_a_restore_has_abandoned_is_refused() {
     let mut harness = create_harness(500 * UNIT);
     let [kept, trade] = [1_000, 2_000].map(|price| harness.create_priced_trade(0, 1, 1_000, price));
+    let kept = Trade { trade_id: "kept".parse().unwrap(), ..kept };
     let kept_location = settle_trade(&mut harness, &kept);
     harness.fixture = harness.fixture.restore(harness.get_view().block(), Epoch(9));
     for ledger in [&mut harness.producer, &mut harness.validator, &mut harness.follower] {
