@@ -105,7 +105,7 @@ async fn book_and_statement_report_a_cancellation_and_a_late_replacement() {
             AdminAction::CancelTrade {
                 trade: trade.clone().into(),
                 location,
-                epoch: hinterland_types::Epoch(0),
+                epoch: Epoch(0),
                 replacement,
             },
             slot,
@@ -145,11 +145,28 @@ async fn book_and_statement_report_a_cancellation_and_a_late_replacement() {
     response.cancellations.as_mut().unwrap()[0].details.as_mut().unwrap().trade.duration_min = 30;
     assert!(verify(&response).is_err());
     assert!(verify(&BookResponse { cancellations: Some(Vec::new()), ..response }).is_err());
+}
 
-    let batch = server.sign_batch("exchange", vec![trade]);
-    let submission = server.post("/v1/batches?wait=true", "exchange", to_json(&batch));
+#[tokio::test]
+async fn waiting_batch_reports_the_cancellation_of_a_duplicate() {
+    let mut server = TestServer::start().await;
+    let [kept, trade] = ["kept", "t"].map(|trade_id| server.fixture.create_trade(trade_id, 0, 1));
+    let block =
+        server.finalize_block(&[server.sign_batch("exchange", vec![kept.clone(), trade.clone()])]);
+    let location = ResultLocation { height: Height(1), leaf_index: block.header().leaf_count - 1 };
+    let action = AdminAction::CancelTrade {
+        trade: trade.clone().into(),
+        location,
+        epoch: Epoch(0),
+        replacement: None,
+    };
+    let signed = server.fixture.sign_transaction(action, Slot(1));
+    server.finalize_block(&[Batch::from_transaction(signed, Slot(20)).unwrap().into()]);
+    let batch = server.sign_batch("utility-001", vec![kept, trade]);
+    let submission = server.post("/v1/batches?wait=true", "utility-001", to_json(&batch));
     server.accepted_batches.recv().await.unwrap();
     server.finalize_block(&[batch]);
     let response: Value = submission.await.parse();
-    assert_eq!(response["results"][0]["cancellation_height"], 3, "{response}");
+    let heights = [0, 1].map(|index| response["results"][index].get("cancellation_height"));
+    assert_eq!(heights, [None, Some(&json!(2))], "{response}");
 }

@@ -97,13 +97,17 @@ const CHAIN_AGE: Duration = Duration::from_hours(5);
 
 /// Returns a chain whose clock is `CHAIN_AGE` behind, and a delivery that is over 1 h past its gate now.
 fn start_old_chain(archive_count: u16) -> (Arc<Cluster>, QuarterHour) {
-    start_old_chain_with(FixtureConfig { archive_count, ..Default::default() })
+    start_old_chain_with(FixtureConfig {
+        archive_count,
+        has_operators: false,
+        ..Default::default()
+    })
 }
 
 fn start_old_chain_with(config: FixtureConfig) -> (Arc<Cluster>, QuarterHour) {
     let genesis_time = Timestamp(Timestamp::now().0 - CHAIN_AGE.as_millis() as u64);
     let parameters = Parameters { block_interval_ms: 50, ..Default::default() };
-    let config = FixtureConfig { genesis_time, parameters, has_operators: false, ..config };
+    let config = FixtureConfig { genesis_time, parameters, ..config };
     let cluster = Cluster::start_chain(&config, |_| Default::default());
     (cluster, QuarterHour::containing(genesis_time + Duration::from_hours(2)))
 }
@@ -325,8 +329,11 @@ async fn late_trades_do_not_each_wait_for_an_archive_that_is_down() {
 
 #[tokio::test]
 async fn absence_is_confirmed_over_an_uplink_on_which_concurrent_searches_time_out() {
-    let (cluster, delivery_start) =
-        start_old_chain_with(FixtureConfig { validator_count: 7, ..Default::default() });
+    let (cluster, delivery_start) = start_old_chain_with(FixtureConfig {
+        validator_count: 7,
+        has_operators: false,
+        ..Default::default()
+    });
     settle_old_trade(&cluster, delivery_start).await;
     let counts = Arc::<(AtomicUsize, AtomicUsize)>::default();
     let delay_search = move |line: String| {
@@ -433,8 +440,14 @@ async fn resubmission_and_lookup_report_each_new_cancellation() {
 #[tokio::test]
 async fn resubmission_reports_the_cancellation_of_a_result_that_the_validators_have_dropped() {
     for archive_count in [0, 1] {
-        let (cluster, delivery_start) = start_old_chain(archive_count);
+        let (cluster, delivery_start) =
+            start_old_chain_with(FixtureConfig { archive_count, ..Default::default() });
         let (trade, client) = settle_old_trade(&cluster, delivery_start).await;
+        // After an outage, a chain with operators retains its results for 20 more blocks.
+        let height = Height(cluster.get_height().0 + 25);
+        cluster.wait_until(|cluster| cluster.get_height() >= height).await;
+        let other_terms = Trade { price_per_mwh: Price(1), ..trade.clone() };
+        assert_eq!(resolve_trade(&client, other_terms).await.outcome(), Outcome::OutsideWindow);
         cancel_trade(&cluster, &client, &trade).await;
         assert!(resolve_trade(&client, trade).await.is_cancelled());
     }
