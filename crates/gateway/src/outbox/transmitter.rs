@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream};
 use hinterland_api_types::ErrorCode;
 use hinterland_client::{
     BulkSubmitter, ChainReader, Client, Objection, ReadError, ReadErrorKind, Resolution,
-    SubmitError, TradeLookup, Updates,
+    SubmitError, Updates,
 };
 use hinterland_types::{Name, Trade};
 use tokio::sync::mpsc;
@@ -151,10 +151,8 @@ async fn is_on_ledger(
     {
         return Ok(terms == *trade);
     }
-    Ok(match reader.find_trade(&identity).await? {
-        TradeLookup::Pending | TradeLookup::Unknown => false,
-        TradeLookup::Final(receipt) => receipt.trade == *trade,
-    })
+    let receipt = reader.find_trade(&identity).await?.into_receipt();
+    Ok(receipt.is_some_and(|receipt| receipt.trade == *trade))
 }
 
 async fn forward_updates(mut receiver: mpsc::UnboundedReceiver<Updates>, commands: CommandSender) {
