@@ -247,7 +247,7 @@ impl Router {
         let get_times = |recipient| {
             let [first, second] =
                 [primary, candidates[0]].map(|to| self.get_route_time(recipient, to));
-            (first.max(second), self.get_acknowledgement_timeout(recipient))
+            (first.max(second), self.get_acknowledgement_timeout(recipient) + self.load_margin)
         };
         self.list_fastest(&candidates).into_iter().map(get_times).max().expect("one is the nearest")
     }

@@ -183,12 +183,12 @@ impl Schedule {
         // the more a late middle flush costs.
         let early = timeout + RESEND_MARGIN;
         let middle = MIDDLE_MARGIN.max(timeout / 4);
-        let spread = self.find_spread();
+        // A member that has flushed for this slot has few trades left, and few members are as active.
+        let spread = self.find_spread().filter(|_| self.flushed_slot != self.slot);
         let draw_offset = |spread| self.random.random_range(Duration::ZERO..spread);
         let offset = spread.map(draw_offset).unwrap_or_default();
         if self.flushes_once(router) {
-            // A member that has flushed by size has few trades left, and few members are as active.
-            return MIDDLE_MARGIN + offset * u32::from(self.flushed_slot != self.slot);
+            return MIDDLE_MARGIN + offset;
         }
         let spread_early = early + offset * EARLY_SPREAD_FACTOR;
         let fixed = [spread_early, early, middle]

@@ -308,3 +308,16 @@ fn timeouts_grow_only_if_the_first_recipient_answers_before_the_second() {
         assert!(measure_timeout(&mut harness, 400) < 100);
     }
 }
+
+#[test]
+fn early_flush_still_leaves_time_for_a_resend_after_the_timeouts_have_grown() {
+    let mut harness = Harness::new();
+    harness.replies = [None; 7];
+    harness.submit_trades(0..200);
+    harness.run_until(600);
+    (0..2).for_each(|index| harness.acknowledge_request(index));
+    harness.sent.clear();
+    harness.submit_trades(200..201);
+    harness.run_until(990);
+    assert_eq!(harness.sent.len(), 2, "batches {:?}", harness.list_sent());
+}
