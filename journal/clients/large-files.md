@@ -29,7 +29,8 @@ We expected the receipts to dominate. They did not appear among the first 30 sym
 - The reader keeps 16 bytes per row, and reads the cells a second time from the text. It samples the decimal mark and the date order in its first pass.
 - `TradeList` packs a trade into 40 bytes and its id, and has the only table of identities. Everything else goes by index.
 - The lookup groups 50,000 trades at a time in a hash map. `ResultFinder` remembers failed nodes between the parts. Without it, a dead archive would cost its grace period of 3 s twenty times.
-- At most 150,000 trades are unanswered at a time. Pending trades do not count, or two parties with files in different orders would wait for each other.
+- At most 150,000 trades are unexecuted at a time. Pending trades do not count, or two parties with files in different orders would wait for each other.
+  At first resubmissions counted until their original results had arrived. A tester (a model) made those unreadable, and the new rows behind them were never sent.
 
 ## What remains
 

@@ -18,11 +18,10 @@ cannot tell whose `mismatch` it sees. It repeats the replacement once, which und
 | Retry with the intent `confirm` | Our first guess. A `confirm` does not pass the tombstone of a reused id, so that row would get `conflict`. It also records no `replacement_expiry`, so an older replacement that is still on its way would win |
 | Keep the first `expiry_slot` | Exact, but the batch cannot execute after 30 s. A large file that exceeds the quota waits longer |
 | Read the pending terms before each retry | Leaves a window of a block or two, and costs f + 1 reads per row |
-| A batch names the slot of its first signature, which orders it | Also orders batches that expire in an outage. But the retry would still replace a later plain `confirm`, and retries could share a batch only if they were first signed together |
-| **A fourth intent, `repeat`** | It is `replace` without the power to replace pending terms. `quota_exceeded` proves that nothing was pending, and `mismatch` that the replacement has had its turn, so the repetition never needs that power |
+| A fourth intent that never replaces pending terms (`4cf9d0b4`) | We built this first, and it was wrong. We had argued that `quota_exceeded` proves that nothing was pending, so that any terms at the retry are later. A tester (a model) showed otherwise in two of six runs: the *earlier* command waits for quota too, its retry wins, and the correction is reported as `superseded` while the old terms stay |
+| **A fourth intent, `repeat`, that names the first batch's `expiry_slot`** | The repetition has exactly the place of the original, as if that batch had been delayed. We had rejected it because retries can share a batch only if they were first signed in one slot. That costs little, since they wait in their order |
 
-`repeat` costs one suffix byte and one entry of the `Rules` table. It records its `replacement_expiry`. A correction that is in flight at that moment can
-therefore lose, and is then reported as `superseded`. Without the record, an older batch could win and nobody would be told.
+`repeat` costs nine suffix bytes and one entry of the `Rules` table.
 
 Two commands that overlap before either has executed, as during an outage of over 30 s, still have no defined order.
 

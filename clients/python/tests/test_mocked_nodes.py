@@ -120,8 +120,8 @@ def test_repetition_of_a_replacement_does_not_replace_a_later_correction(outcome
     apply_block(submission, reader)
     apply_block(submission, reader, create_leaves(outcomes), ["foreign", "own"])
     apply_block(submission, reader)
-    suffixes = [call.args[1].encoding[-1:] for call in submission._signer.sign_batch.call_args_list]
-    assert suffixes == [Intent.REPLACE.value, Intent.REPEAT.value]
+    first, second = (call.args[1].encoding for call in submission._signer.sign_batch.call_args_list)
+    assert (first[-1:], second[len(first) - 1 :]) == (b"\x01", b"\x03" + (70).to_bytes(8, "little"))
 
 
 def test_validators_that_lack_the_start_of_their_epoch_do_not_give_the_current_height():

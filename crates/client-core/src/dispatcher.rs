@@ -301,13 +301,13 @@ impl<R> Dispatcher<R> {
     }
 
     fn sign_batch(&mut self, now: Now, target_slot: Slot) -> Option<u64> {
-        let (keys, trades, intent) = self.tracker.take_unsigned(self.max_batch_size);
-        if keys.is_empty() {
-            return None;
-        }
         let get_slot_after = |delay| self.chain.get_slot_at(Timestamp(0) + now.lower_bound + delay);
         let expiry_slot =
             get_slot_after(MAX_BATCH_LIFETIME / 2).max(get_slot_after(Duration::ZERO).next());
+        let (keys, trades, intent) = self.tracker.take_unsigned(self.max_batch_size, expiry_slot);
+        if keys.is_empty() {
+            return None;
+        }
         let nonce = self.session.create_nonce(&mut self.random);
         let content = BatchContent { signer: self.signer, nonce, expiry_slot, trades };
         let batch = Batch::sign_with_intent(&self.chain, &self.key, content, intent);

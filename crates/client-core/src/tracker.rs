@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hinterland_types::{
-    Height, Intent, MAX_BATCH_BYTES, Name, Outcome, ProvenResult, ResultLocation, Trade,
+    Height, Intent, MAX_BATCH_BYTES, Name, Outcome, ProvenResult, ResultLocation, Slot, Trade,
     VerifiedResults,
 };
 use slotmap::SlotMap;
@@ -45,6 +45,8 @@ struct Entry<R> {
     has_repeated_mismatch: bool,
     /// The intent of its next batch.
     intent: Intent,
+    /// The `expiry_slot` of its latest batch.
+    expiry_slot: Slot,
     /// Whether a later submission of the identity has other terms or another intent.
     is_corrected: bool,
     /// Whether a node's feed has reported the other party's confirmation.
@@ -56,9 +58,9 @@ struct Entry<R> {
 impl<R> Entry<R> {
     /// Handles `quota_exceeded` or `mismatch` for the terms. Other terms that are pending afterwards
     /// may be a later correction, which a batch with a new expiry would replace.
-    fn stop_replacing(&mut self) {
+    fn keep_replacement_order(&mut self) {
         if self.intent == Intent::Replace {
-            self.intent = Intent::Repeat;
+            self.intent = Intent::Repeat(self.expiry_slot);
         }
     }
 }
@@ -139,6 +141,7 @@ impl<R> Tracker<R> {
         self.next_sequence += 1;
         let entry = Entry {
             intent: queued.intent,
+            expiry_slot: Slot(0),
             queued,
             identity_hash,
             sequence,
@@ -159,7 +162,11 @@ impl<R> Tracker<R> {
 
     /// Removes as many unsigned submissions as fit in one batch, and at most `max_count`. They have
     /// one intent.
-    pub fn take_unsigned(&mut self, max_count: usize) -> (Vec<EntryKey>, Vec<Trade>, Intent) {
+    pub fn take_unsigned(
+        &mut self,
+        max_count: usize,
+        expiry_slot: Slot,
+    ) -> (Vec<EntryKey>, Vec<Trade>, Intent) {
         let capacity = max_count.min(self.unsigned.len());
         let mut keys = Vec::with_capacity(capacity);
         let mut trades = Vec::with_capacity(capacity);
@@ -168,7 +175,8 @@ impl<R> Tracker<R> {
         while keys.len() < max_count
             && let Some(&key) = self.unsigned.front()
         {
-            if let Some(entry @ Entry { queued, .. }) = self.entries.get(key) {
+            if let Some(entry) = self.entries.get_mut(key) {
+                let queued = &entry.queued;
                 byte_count += borsh::object_length(&queued.trade).expect("a trade is small");
                 if byte_count > MAX_BATCH_BYTES
                     || *intent.get_or_insert(entry.intent) != entry.intent
@@ -177,6 +185,7 @@ impl<R> Tracker<R> {
                 }
                 keys.push(key);
                 trades.push(queued.trade.clone());
+                entry.expiry_slot = expiry_slot;
             }
             self.unsigned.pop_front();
         }
@@ -355,7 +364,7 @@ impl<R> Tracker<R> {
             let entry = &mut self.entries[key];
             entry.has_repeated_mismatch |= outcome == Outcome::Mismatch;
             if matches!(outcome, Outcome::Mismatch | Outcome::QuotaExceeded) {
-                entry.stop_replacing();
+                entry.keep_replacement_order();
             }
             if std::mem::replace(&mut entry.state, State::Unexecuted) == State::Executed {
                 self.unsigned.push_back(key);

@@ -79,7 +79,7 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
         // An agent confirms both sides, which replaces either party's pending confirmation.
         _ if is_agent => check_credit(transition, request),
         Some(pending) if pending.submitter == request.submitter => {
-            let may_replace = (intent == Intent::Replace && !transition.is_overtaken(request))
+            let may_replace = (intent.is_correction() && !transition.is_overtaken(request))
                 || !transition.rules.has_intents;
             if may_replace || pending.trade_digest == request.trade_digest {
                 Outcome::Pending

@@ -55,9 +55,9 @@ pub enum Intent {
     Replace,
     /// Withdraws the signer's pending confirmation of the terms, permanently.
     Withdraw,
-    /// Repeats a replacement that has had an answer. It acts as `Replace`, except that it leaves a
-    /// pending confirmation with other terms, which may be a later correction.
-    Repeat,
+    /// Repeats a replacement whose batch had this `expiry_slot`. It keeps that place among the
+    /// replacements, and so cannot undo a later one.
+    Repeat(Slot),
 }
 
 impl Intent {
@@ -66,7 +66,7 @@ impl Intent {
     }
 
     pub fn is_correction(self) -> bool {
-        matches!(self, Self::Replace | Self::Repeat)
+        matches!(self, Self::Replace | Self::Repeat(_))
     }
 
     /// Returns false if `refusal` can only be the outcome of another intent.
@@ -81,19 +81,23 @@ impl Intent {
     }
 
     /// Returns the bytes that follow the trades in the encoded content.
-    fn get_suffix(self) -> &'static [u8] {
+    fn encode_suffix(self) -> Vec<u8> {
         match self {
-            Self::Confirm => &[],
-            Self::Replace => &[1],
-            Self::Withdraw => &[2],
-            Self::Repeat => &[3],
+            Self::Confirm => Vec::new(),
+            Self::Replace => vec![1],
+            Self::Withdraw => vec![2],
+            Self::Repeat(first_expiry) => encode(&(3u8, first_expiry)),
         }
     }
 
     fn from_suffix(suffix: &[u8]) -> Option<Self> {
-        [Self::Confirm, Self::Replace, Self::Withdraw, Self::Repeat]
-            .into_iter()
-            .find(|i| i.get_suffix() == suffix)
+        match suffix {
+            [] => Some(Self::Confirm),
+            [1] => Some(Self::Replace),
+            [2] => Some(Self::Withdraw),
+            [3, slot @ ..] => Some(Self::Repeat(Slot(u64::from_le_bytes(slot.try_into().ok()?)))),
+            _ => None,
+        }
     }
 }
 
@@ -157,7 +161,7 @@ impl Batch {
 
     pub fn with_intent(content: BatchContent, intent: Intent, signature: Signature) -> Self {
         let mut encoded_content = content.encode();
-        encoded_content.extend(intent.get_suffix());
+        encoded_content.extend(intent.encode_suffix());
         Self::from_encoded(encoded_content, signature).expect("an encoded content decodes")
     }
 
@@ -237,6 +241,14 @@ impl Batch {
     }
 
     #[inline]
+    /// Returns the slot by which the ledger orders it among the replacements of one confirmation.
+    pub fn get_replacement_order(&self) -> Slot {
+        match self.intent {
+            Intent::Repeat(first_expiry) => first_expiry.min(self.expiry_slot()),
+            _ => self.expiry_slot(),
+        }
+    }
+
     pub fn intent(&self) -> Intent {
         self.intent
     }

@@ -29,7 +29,6 @@ class Intent(Enum):
     CONFIRM = b""
     REPLACE = b"\x01"
     WITHDRAW = b"\x02"
-    REPEAT = b"\x03"
 
 
 @dataclass(frozen=True)
@@ -47,15 +46,18 @@ class SignedBatch:
     body: bytes
 
 
-def pack_trades(trades: Iterable[Trade], intent: Intent = Intent.CONFIRM) -> Iterator[PackedTrades]:
-    """Splits `trades`, in order, at the limits of a batch."""
+def pack_trades(
+    trades: Iterable[Trade], intent: Intent = Intent.CONFIRM, first_expiry_slot: int | None = None
+) -> Iterator[PackedTrades]:
+    """Splits `trades`, in order, at the limits of a batch. With `first_expiry_slot`, the intent is `repeat`."""
+    suffix = intent.value if first_expiry_slot is None else b"\x03" + first_expiry_slot.to_bytes(8, "little")
     batch: list[Trade] = []
     name_refs: dict[str, bytes] = {}
     encoding = bytearray()
     for trade in trades:
         packed_trade = trade.encode_packed(name_refs)
         if len(batch) == _MAX_BATCH_TRADES or len(encoding) + len(packed_trade) > _MAX_PACKED_BYTES:
-            yield PackedTrades(batch, encode_u32(len(batch)) + encoding + intent.value)
+            yield PackedTrades(batch, encode_u32(len(batch)) + encoding + suffix)
             batch = []
             name_refs = {}
             encoding = bytearray()
@@ -63,7 +65,7 @@ def pack_trades(trades: Iterable[Trade], intent: Intent = Intent.CONFIRM) -> Ite
         batch.append(trade)
         encoding += packed_trade
     if batch:
-        yield PackedTrades(batch, encode_u32(len(batch)) + encoding + intent.value)
+        yield PackedTrades(batch, encode_u32(len(batch)) + encoding + suffix)
 
 
 class Signer:

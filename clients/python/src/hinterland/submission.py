@@ -136,9 +136,9 @@ class Submission:
         )
         # The trades that were confirmed again after a `mismatch` that may have been for another submission.
         self._repeated_mismatches: set[Identity] = set()
-        # The replacements that got `quota_exceeded` or `mismatch`. Other terms that are pending afterwards may be a
-        # later correction, which a batch with a new expiry would replace.
-        self._answered_replacements: set[Identity] = set()
+        # The `expiry_slot` of each replacement that got `quota_exceeded` or `mismatch`. Its repetitions name it,
+        # because they would otherwise replace a later correction.
+        self._first_expiry_slots: dict[Identity, int] = {}
         # The trades that got `quota_exceeded`, and the height until which they wait for a release.
         self._over_quota: dict[Identity, Trade] = {}
         self._quota_end_height = 0
@@ -241,11 +241,11 @@ class Submission:
             self._retry_over_quota(awaiting)
 
     def _queue_trades(self, trades: list[Trade]) -> None:
-        groups: dict[Intent, list[Trade]] = defaultdict(list)
+        groups: dict[int | None, list[Trade]] = defaultdict(list)
         for trade in self._drop_superseded(trades):
-            groups[Intent.REPEAT if trade.identity in self._answered_replacements else self.intent].append(trade)
-        for intent, group in groups.items():
-            self._batches += map(_OutstandingBatch, pack_trades(group, intent))
+            groups[self._first_expiry_slots.get(trade.identity)].append(trade)
+        for first_expiry_slot, group in groups.items():
+            self._batches += map(_OutstandingBatch, pack_trades(group, self.intent, first_expiry_slot))
 
     def _drop_superseded(self, trades: list[Trade]) -> list[Trade]:
         """Resolves the superseded ones of `trades`, which no batch can execute, and returns the others."""
@@ -315,9 +315,7 @@ class Submission:
                 self._resolve_final(result)
         leaves = [leaf for leaf in block.leaves if not self._is_for_other_intent(leaf)]
         if self.intent is Intent.REPLACE:
-            refused = (leaf.trade for leaf in leaves if leaf.outcome in ("quota_exceeded", "mismatch"))
-            own_trades = (trade for trade in refused if executed_trades.get(trade.identity) == trade)
-            self._answered_replacements.update(trade.identity for trade in own_trades)
+            self._record_first_expiry_slots(leaves, executed_ids)
         ambiguous = self._find_ambiguous(leaves, executed_trades, is_foreign != sorted(is_foreign))
         retried_trades = [executed_trades.pop(identity) for identity in ambiguous]
         self._apply_leaves(leaves, executed_trades, has_foreign_batch=any(is_foreign))
@@ -325,6 +323,13 @@ class Submission:
         self._batches = outstanding_batches
         self._queue_trades(retried_trades)
         self._schedule_retries(has_progress)
+
+    def _record_first_expiry_slots(self, leaves: list[ResultLeaf], executed_ids: set[str]) -> None:
+        refused_trades = {leaf.trade for leaf in leaves if leaf.outcome in ("quota_exceeded", "mismatch")}
+        for batch in self._batches:
+            if batch.signed and batch.signed.id in executed_ids:
+                for trade in refused_trades.intersection(batch.packed.trades):
+                    self._first_expiry_slots.setdefault(trade.identity, batch.signed.expiry_slot)
 
     def _apply_leaves(
         self, leaves: list[ResultLeaf], executed_trades: dict[Identity, Trade], *, has_foreign_batch: bool

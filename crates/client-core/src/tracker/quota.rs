@@ -111,7 +111,7 @@ impl<R> Tracker<R> {
             return updates.add_resolution(self.remove_entry(key), Resolution::Refused(result));
         }
         entry.state = State::OverQuota;
-        entry.stop_replacing();
+        entry.keep_replacement_order();
         updates.add_over_quota(&entry.queued.recipient);
         self.quota.first_refusal_height.get_or_insert(result.height());
         let (block, index) = result.get_source();

@@ -12,9 +12,12 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hinterland_client::ResultHandle;
-use hinterland_types::{IdentityDigest, Intent, ResultLocation, Trade};
+use hinterland_types::{IdentityDigest, Intent, ResultLocation, Slot, Trade};
 
 use super::submission::{Status, Submission, SubmissionId, find_overtaken_status};
+
+/// The outbox does not store the expiry of a replacement, so its repetition precedes every other one.
+const REPETITION: Intent = Intent::Repeat(Slot(0));
 
 /// The client library retries while one of its own results can release quota. After that, the
 /// outbox retries at this interval until the gate closes.
@@ -265,7 +268,7 @@ impl Sequencer {
         Some(Dispatch {
             id,
             trade: entry.trade.clone(),
-            intent: if is_repetition { Intent::Repeat } else { entry.intent },
+            intent: if is_repetition { REPETITION } else { entry.intent },
             needs_screening: entry.intent != Intent::Withdraw && !entry.allow_id_reuse,
             // Terms whose gate has long closed cannot settle, and sending them finds their result.
             overtaken_status: entry.overtaken_status.filter(|_| (self.is_retained)(&entry.trade)),

@@ -21,7 +21,7 @@ fn create_provisional_tombstone(delivery_start: QuarterHour) -> Tombstone {
 impl Transition<'_> {
     /// Returns whether a replacement that expires later, and so was signed later, has executed.
     pub fn is_overtaken(&self, request: &Request) -> bool {
-        request.batch.expiry_slot()
+        request.batch.get_replacement_order()
             < self.corrections.get_history(request.identity).replacement_expiry
     }
 
@@ -45,7 +45,8 @@ impl Transition<'_> {
         }
         self.record_replaced_terms(request);
         let mut history = self.corrections.get_history(request.identity);
-        history.replacement_expiry = history.replacement_expiry.max(request.batch.expiry_slot());
+        history.replacement_expiry =
+            history.replacement_expiry.max(request.batch.get_replacement_order());
         self.corrections.set_history(request.identity, request.submitter, history);
     }
 
@@ -97,7 +98,7 @@ impl Transition<'_> {
         let last_delivery = self.cutoffs.last_open.0.saturating_add(TOMBSTONE_HORIZON_MARGIN);
         let replace_refusal = match request.batch.intent() {
             Intent::Confirm => ReplaceRefusal::Never,
-            Intent::Replace | Intent::Repeat => ReplaceRefusal::Always,
+            Intent::Replace | Intent::Repeat(_) => ReplaceRefusal::Always,
             Intent::Withdraw => return,
         };
         if !matches!(outcome, Outcome::Duplicate(_) | Outcome::Unauthorised)

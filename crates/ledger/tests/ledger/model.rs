@@ -124,7 +124,7 @@ impl Model {
         }
         let is_held = pending.is_some_and(|pending| now >= get_gate_closure(&pending.trade));
         let is_overtaken = self.corrections.get(&identity).is_some_and(|&c| expiry_slot < c);
-        if is_held || ((intent != Intent::Replace || is_overtaken) && differs_from_own) {
+        if is_held || ((intent == Intent::Confirm || is_overtaken) && differs_from_own) {
             if own.is_none() && trade.has_party(submitter) {
                 self.refused.insert(identity, trade.clone());
             }
@@ -196,7 +196,11 @@ impl Model {
             self.pending.values().all(|pending| expiry_time < get_gate_closure(&pending.trade))
         );
         for (batch, &outcome) in block.batches().iter().zip(&results.outcomes) {
-            let submitter = (batch.signer(), batch.intent(), batch.expiry_slot());
+            let expiry_slot = match batch.intent() {
+                Intent::Repeat(first_expiry) => first_expiry.min(batch.expiry_slot()),
+                _ => batch.expiry_slot(),
+            };
+            let submitter = (batch.signer(), batch.intent(), expiry_slot);
             let trade = batch.get_trade(0);
             assert_eq!(
                 outcome,
@@ -204,10 +208,10 @@ impl Model {
                 "{trade:?}"
             );
             let trade = trade.to_trade();
-            let is_correction = matches!(batch.intent(), Intent::Replace | Intent::Repeat);
+            let is_correction = matches!(batch.intent(), Intent::Replace | Intent::Repeat(_));
             if outcome == Outcome::Pending && is_correction {
                 let expiry = self.corrections.entry(trade.to_identity()).or_insert(Slot(0));
-                *expiry = batch.expiry_slot().max(*expiry);
+                *expiry = expiry_slot.max(*expiry);
             }
             let pending = self.pending.get(&trade.to_identity());
             let is_overdue = pending.is_some_and(|p| now >= get_gate_closure(&p.trade) + HOUR_MS);
@@ -375,7 +379,7 @@ pub fn run_traffic(
                 Intent::Replace,
                 Intent::Confirm,
                 Intent::Withdraw,
-                Intent::Repeat,
+                Intent::Repeat(Slot(slot + history.len() as u64 % 100)),
             ];
             let entry = (signer, intents[history.len() % intents.len()], &trade);
             batches.push(harness.sign_intent(slot + random.random_range(0..=120), entry));

@@ -15,8 +15,8 @@ use super::receipts::ReceiptOutput;
 use super::statuses::TradeStatus;
 use crate::terminal::{create_progress_bar, wait_until_interrupted};
 
-/// Bounds the client's memory (`journal/clients/large-files.md`). A pending trade does not count.
-const MAX_UNANSWERED_TRADES: usize = 150_000;
+/// Bounds the client's memory (`journal/clients/large-files.md`).
+const MAX_UNEXECUTED_TRADES: usize = 150_000;
 
 pub struct FileSender<'a> {
     args: &'a Args,
@@ -26,12 +26,22 @@ pub struct FileSender<'a> {
     /// The first error in saving a receipt.
     pub write_error: Option<anyhow::Error>,
     unanswered_count: usize,
+    /// The trades that no block has executed. A resubmission then still waits for its original result.
+    unexecuted_count: usize,
 }
 
 impl<'a> FileSender<'a> {
     pub fn new(args: &'a Args, trades: &'a TradeList, output: ReceiptOutput<'a>) -> Self {
         let statuses = vec![TradeStatus::default(); trades.trade_count()];
-        Self { args, trades, statuses, output, write_error: None, unanswered_count: 0 }
+        Self {
+            args,
+            trades,
+            statuses,
+            output,
+            write_error: None,
+            unanswered_count: 0,
+            unexecuted_count: 0,
+        }
     }
 
     /// Sends the trades that have no outcome yet.
@@ -49,7 +59,7 @@ impl<'a> FileSender<'a> {
         let mut reporter = MismatchReporter::new(client, name, self.trades, self.args.replace);
         let mut watch = Box::pin(reporter.watch_pending());
         loop {
-            while unsent_count > 0 && self.unanswered_count < MAX_UNANSWERED_TRADES {
+            while unsent_count > 0 && self.unexecuted_count < MAX_UNEXECUTED_TRADES {
                 if self.statuses[next_index].outcome.is_none() {
                     let trade = self.trades.get_trade(next_index);
                     if let Err(error) = submitter.submit(trade, next_index as u64) {
@@ -60,6 +70,7 @@ impl<'a> FileSender<'a> {
                     }
                     unsent_count -= 1;
                     self.unanswered_count += 1;
+                    self.unexecuted_count += 1;
                 }
                 next_index += 1;
             }
@@ -109,7 +120,7 @@ impl<'a> FileSender<'a> {
 
     /// Returns whether `updates` have anything new.
     fn apply_updates(&mut self, updates: Updates) -> bool {
-        let Updates { resolutions, pending_tags, over_quota_tags, .. } = updates;
+        let Updates { resolutions, pending_tags, over_quota_tags, batches, .. } = updates;
         let mut has_progress = !resolutions.is_empty() || !over_quota_tags.is_empty();
         for tag in over_quota_tags {
             self.record_answer(tag);
@@ -130,6 +141,10 @@ impl<'a> FileSender<'a> {
                 final_results.push((*tag as usize, result));
             }
         }
+        let executed_count = batches.iter().map(|batch| batch.confirmation_count as usize).sum();
+        has_progress |= self.unexecuted_count == MAX_UNEXECUTED_TRADES && executed_count > 0;
+        self.unexecuted_count =
+            self.unexecuted_count.saturating_sub(executed_count).min(self.unanswered_count);
         match self.output.save_receipts(&final_results) {
             Ok(()) => {
                 for (index, result) in final_results {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hinterland_types::Outcome::Mismatch;
+use hinterland_types::Outcome::{Mismatch, Settled};
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::{Batch, BatchContent, Intent, Nonce, Parameters, Slot};
 
@@ -27,11 +27,15 @@ fn submit_replacement(harness: &mut Harness) {
 fn sign_later_correction(harness: &mut Harness) -> Arc<Batch> {
     harness.run_until(1_500);
     let expiry_slot = Slot::next(harness.sent[0].batch.expiry_slot());
+    sign_other_terms(harness, expiry_slot, Intent::Replace)
+}
+
+fn sign_other_terms(harness: &Harness, expiry_slot: Slot, intent: Intent) -> Arc<Batch> {
     let trade = harness.create_trade("x", 60);
     let signer = trade.buyer;
     let content = BatchContent { signer, nonce: Nonce::ZERO, expiry_slot, trades: vec![trade] };
     let key = &harness.fixture.member_keys[&signer];
-    Arc::new(Batch::sign_with_intent(&harness.fixture.chain, key, content, Intent::Replace))
+    Arc::new(Batch::sign_with_intent(&harness.fixture.chain, key, content, intent))
 }
 
 fn assert_superseded(harness: &Harness) {
@@ -70,4 +74,22 @@ fn a_correction_in_an_earlier_block_supersedes_the_replacement() {
     harness.finalize_block(3, &[correction]);
     harness.execute_sent_batches(4, &[]);
     assert_superseded(&harness);
+}
+
+#[test]
+fn a_retry_after_quota_exceeded_replaces_the_terms_that_it_corrects() {
+    for earlier_intent in [Intent::Confirm, Intent::Replace] {
+        let mut harness = create_harness();
+        let other = harness.create_trade("other", 100);
+        harness.submit_trade(other.clone(), 0);
+        submit_replacement(&mut harness);
+        harness.run_until(1_500);
+        let earlier_expiry = Slot(harness.sent[0].batch.expiry_slot().0 - 1);
+        let earlier = sign_other_terms(&harness, earlier_expiry, earlier_intent);
+        harness.execute_sent_batches(3, &[]);
+        harness.finalize_block(8, &[harness.sign_as_seller(other), earlier]);
+        harness.execute_sent_batches(9, &[]);
+        harness.finalize_block(10, &[harness.sign_as_seller(harness.create_trade("x", 50))]);
+        assert_eq!(harness.resolutions[&REPLACEMENT_TAG].outcome(), Settled);
+    }
 }

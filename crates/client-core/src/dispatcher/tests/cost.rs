@@ -32,7 +32,8 @@ fn measure_cost_per_trade() {
         let mut keys = Vec::new();
         let mut batches = Vec::new();
         while tracker.count_unsigned() > 0 {
-            let (batch_keys, trades, _) = tracker.take_unsigned(MAX_BATCH_CONFIRMATIONS);
+            let (batch_keys, trades, _) =
+                tracker.take_unsigned(MAX_BATCH_CONFIRMATIONS, hinterland_types::Slot(60));
             keys.extend(batch_keys);
             let content = BatchContent {
                 signer,

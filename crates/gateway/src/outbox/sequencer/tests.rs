@@ -1,4 +1,4 @@
-use hinterland_types::Intent::{Confirm, Repeat, Replace, Withdraw};
+use hinterland_types::Intent::{Confirm, Replace, Withdraw};
 use hinterland_types::testing::Fixture;
 use hinterland_types::{DateTime, Price, Timestamp};
 
@@ -103,7 +103,7 @@ fn a_refused_replacement_leaves_the_earlier_terms_open() {
     harness.advance_time(RECOVERY_DURATION);
     harness.assert_sends(&[(2, Replace, 2)]);
     harness.answer_with(2, OutsideLimits).assert_changes(&[(2, OutsideLimits)]);
-    harness.assert_sends(&[(1, Repeat, 1)]);
+    harness.assert_sends(&[(1, super::REPETITION, 1)]);
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn a_withdrawal_finds_the_pending_terms_behind_an_unsent_replacement() {
 fn terms_past_their_retention_get_their_own_result() {
     let mut harness = Harness::recover(&[(Replace, OLD_PRICE, Accepted), (Replace, 2, Accepted)]);
     harness.assert_sends(&[(2, Replace, 2)]);
-    harness.answer_with(2, Pending).assert_sends(&[(1, Repeat, OLD_PRICE)]);
+    harness.answer_with(2, Pending).assert_sends(&[(1, super::REPETITION, OLD_PRICE)]);
     harness.answer_with(1, Settled).assert_changes(&[(2, Pending), (1, Settled)]);
 }
 
