@@ -148,7 +148,7 @@ pub struct BatchResponse {
     pub height: Height,
     /// One entry per trade of the batch, in order.
     pub results: Vec<TradeOutcome>,
-    /// The proofs from the one that starts an epoch above `first_epoch`. The receipts have none.
+    /// With `first_epoch`, the proofs that start a later epoch. The receipts then have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub epoch_proofs: Vec<std::sync::Arc<hinterland_types::EpochProof>>,
 }

@@ -61,7 +61,7 @@ pub struct QueryParameters {
     pub after_cursor: Option<FeedCursor>,
     pub participant: Option<Name>,
     pub wait: bool,
-    pub first_epoch: u32,
+    pub first_epoch: Option<u32>,
     pub session: Option<SessionId>,
     pub complete: bool,
     pub matches: bool,
@@ -91,7 +91,7 @@ impl<S: Send + Sync> FromRequestParts<S> for QueryParameters {
                 "cursor" => parameters.cursor = parse_parameter(name, value)?,
                 "trade_id" => parameters.trade_id = Some(parse_parameter(name, value)?),
                 "participant" => parameters.participant = Some(parse_parameter(name, value)?),
-                "first_epoch" => parameters.first_epoch = parse_parameter(name, value)?,
+                "first_epoch" => parameters.first_epoch = Some(parse_parameter(name, value)?),
                 "wait" => parameters.wait = parse_parameter(name, value)?,
                 _ => {
                     return Err(create_parameter_error(format_args!(

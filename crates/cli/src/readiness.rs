@@ -63,6 +63,19 @@ impl ReadinessReport {
         Ok(Self { rows: rows.collect(), pending_change, chain })
     }
 
+    /// Without a pending change, marks the nodes that do not run `release`. That defaults to the latest
+    /// one that any node runs or has staged.
+    pub fn require_release(&mut self, release: Option<Release>) {
+        let known_releases =
+            self.rows.iter().flat_map(|row| row.staged_releases.iter().chain(&row.release));
+        let expected = release.or(known_releases.max().copied());
+        let Some(expected) = expected.filter(|_| self.pending_change.is_none()) else { return };
+        for row in self.rows.iter_mut().filter(|row| row.release != Some(expected)) {
+            row.unready_reason
+                .get_or_insert(format!("it does not run {expected}, which is not pending"));
+        }
+    }
+
     /// Says what the pending change waits for, or without one which nodes lack the epoch's release.
     /// Returns `None` if there is no such change or node.
     pub fn describe_wait(&self) -> Option<String> {

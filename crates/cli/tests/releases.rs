@@ -72,8 +72,8 @@ impl Workspace {
         assert_eq!(self.run_command(&command, 0).stdout, format!("{NEXT_RELEASE}\n"));
     }
 
-    fn schedule_release(&self, options: &str) {
-        self.run_command(&format!("upgrade schedule {NEXT_RELEASE} --dir net {options}"), 0);
+    fn schedule_release(&self, options: &str) -> String {
+        self.run_command(&format!("upgrade schedule {NEXT_RELEASE} --dir net {options}"), 0).stderr
     }
 
     fn kill_nodes(&self, names: &[&str]) {
@@ -91,14 +91,16 @@ impl Workspace {
     /// Returns the table of `upgrade status` once its error has `expected`.
     fn wait_for_error(&self, expected: &str) -> String {
         wait_for_value(expected, || {
-            let output = self.run_command(STATUS, 1);
-            output.stderr.contains(expected).then_some(output.stdout)
+            let output = self.create_command(STATUS).output().unwrap();
+            let [table, error] =
+                [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+            (output.status.code() == Some(1) && error.contains(expected)).then_some(table)
         })
     }
 
     /// Waits until every node runs `expected`, and checks that trade `a` has kept its one result.
     fn assert_running(&self, expected: Release) {
-        let table = self.run_command(&format!("{STATUS} --wait-s 60"), 0).stdout;
+        let table = self.run_command(&format!("{STATUS} {expected} --wait-s 60"), 0).stdout;
         let mut releases =
             table.lines().skip(1).map(|line| line.split_whitespace().nth(1).unwrap());
         assert!(releases.all(|release| release == expected.to_string()), "{table}");
@@ -176,6 +178,7 @@ fn commands_of_the_guide_switch_every_process_under_load() {
 fn absent_nodes_that_are_down_paused_or_without_the_binary_follow_later() {
     let workspace = Workspace::for_upgrade(&["producer-1"]);
     workspace.stage_binary("hinterland-next", "validator-0");
+    workspace.wait_for_error(&format!("does not run {NEXT_RELEASE}, which is not pending"));
     workspace.kill_nodes(&["validator-0"]);
     workspace.schedule_release("");
     let table = workspace.wait_for_error(&format!("producer-1: {NEXT_RELEASE} is not staged"));
@@ -183,7 +186,8 @@ fn absent_nodes_that_are_down_paused_or_without_the_binary_follow_later() {
     workspace.submit_as_agent("pending", &[("p", "1")], 0);
 
     workspace.signal_node("leader-1", Signal::SIGSTOP);
-    workspace.schedule_release("--epoch 0 --absent validator-0 producer-1 leader-1");
+    let warning = workspace.schedule_release("--epoch 0 --absent validator-0 producer-1 leader-1");
+    assert!(warning.contains("discards the pending release"), "{warning}");
     workspace.wait_for_error(&format!(
         "producer-1: it runs {}, and the epoch needs {NEXT_RELEASE}",
         Release::OWN
@@ -257,4 +261,29 @@ fn release_that_fails_its_check_waits_and_one_that_fails_to_start_is_undone_with
     workspace.stage_binary("hinterland-next", "validator-0");
     workspace.schedule_release("");
     workspace.assert_running(NEXT_RELEASE);
+}
+
+#[test]
+fn lost_node_with_blocks_of_an_abandoned_release_returns_to_the_installed_binary() {
+    let workspace = Workspace::for_upgrade(&[]);
+    let names = workspace.list_node_names().join(" ");
+    let copy_directory = |source: &str, destination: &str| {
+        let paths = [source, destination].map(|name| workspace.resolve_path(name));
+        fs::remove_dir_all(&paths[1]).ok();
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    };
+    workspace.run_command("devnet down --dir net", 0);
+    copy_directory("net/data", "backup");
+    workspace.run_command(&format!("devnet start --dir net {names}"), 0);
+    workspace.stage_binary("hinterland-next", "validator-0");
+    workspace.schedule_release("");
+    let marker = workspace.get_node("producer-2").data_directory.join("release");
+    wait_for_value("a block of the release", || marker.exists().then_some(()));
+    workspace.run_command("devnet down --dir net", 0);
+
+    copy_directory("net/data/producer-2", "backup/producer-2");
+    copy_directory("backup", "net/data");
+    workspace.run_command("restore run --dir net --lost producer-2", 0);
+    workspace.run_command(&format!("devnet start --dir net {names}"), 0);
+    workspace.assert_running(Release::OWN);
 }

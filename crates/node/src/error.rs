@@ -90,11 +90,11 @@ pub enum NodeError {
     )]
     LaterRelease { release: Release, path: PathBuf },
     #[error(
-        "a restore has undone release {} of this staged binary; start the node again with the \
-         installed binary",
+        "a restore has undone release {} of this staged binary, which cannot execute the installed \
+         one: {cause}; start the node again",
         Release::OWN
     )]
-    ReleaseUndone,
+    ReleaseUndone { cause: io::Error },
     #[error("cannot execute the staged binary {path}: {cause}")]
     StagedBinary { path: PathBuf, cause: io::Error },
     #[error("cannot listen on {field} {address}: {cause}")]

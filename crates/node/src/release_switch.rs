@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
 use crate::inbox::Inbox;
-use crate::releases::{Predecessor, ReleaseDirectory, store_data_release};
+use crate::releases::{Predecessor, ReleaseDirectory, store_data_release, undo_release};
 
 /// How long a node waits for the last block of the old release. It otherwise fetches that afterwards.
 const LAST_BLOCK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -68,9 +68,9 @@ impl ReleaseSwitch {
     }
 
     async fn switch_release(&self, chain: &Chain, release: Option<Release>) {
-        let is_restored = chain.start_proof().is_some_and(|proof| proof.as_restore().is_some());
-        if is_restored && Predecessor::find().is_some() {
-            return self.inbox.push_failure(NodeError::ReleaseUndone);
+        let is_undone = release < Some(Release::OWN) && chain.iter_restores().next().is_some();
+        if is_undone && Predecessor::find().is_some() {
+            return self.inbox.push_failure(undo_release(&self.data_directory));
         }
         let Some(release) = release else { return };
         let last_height = chain.start_block().height;

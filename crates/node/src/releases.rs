@@ -13,12 +13,14 @@ use std::time::{Duration, Instant};
 use std::{env, io};
 
 use hinterland_storage::{commit_file, sync_parent};
-use hinterland_types::Release;
+use hinterland_types::{Chain, Release};
 
 use crate::{NodeConfig, NodeError};
 
 /// Set for a process that has replaced another. Its value is a [`Predecessor`].
 const PREDECESSOR_VARIABLE: &str = "_HINTERLAND_PREDECESSOR";
+/// The path of the installed binary, while a staged one runs.
+const INSTALLED_VARIABLE: &str = "_HINTERLAND_INSTALLED_BINARY";
 /// Names the latest release that has stored a final block in the data directory.
 const MARKER_FILE_NAME: &str = "release";
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -103,8 +105,38 @@ impl ReleaseDirectory {
         }
         let mut command = Command::new(&path);
         command.args(env::args_os().skip(1)).env(PREDECESSOR_VARIABLE, predecessor.get_name());
+        if let (None, Ok(own_path)) = (Predecessor::find(), env::current_exe()) {
+            command.env(INSTALLED_VARIABLE, own_path);
+        }
         Err(NodeError::StagedBinary { cause: command.exec(), path })
     }
+}
+
+/// Reopens the data directory to earlier releases, because a restore has undone this one and its blocks are
+/// set aside. It then replaces this staged binary with the installed one, and returns only a failure.
+pub(crate) fn undo_release(data_directory: &Path) -> NodeError {
+    let marker_path = data_directory.join(MARKER_FILE_NAME);
+    if let Err(cause) = fs::remove_file(&marker_path)
+        && cause.kind() != io::ErrorKind::NotFound
+    {
+        return NodeError::File { path: marker_path, cause };
+    }
+    let mut command = Command::new(env::var_os(INSTALLED_VARIABLE).unwrap_or_default());
+    command
+        .args(env::args_os().skip(1))
+        .env_remove(PREDECESSOR_VARIABLE)
+        .env_remove(INSTALLED_VARIABLE);
+    NodeError::ReleaseUndone { cause: command.exec() }
+}
+
+/// Returns the release whose binary must open the data directory: that of the epoch of `chain`, unless a
+/// later one has stored blocks there.
+pub(crate) fn select_release(config: &NodeConfig, chain: &Chain) -> Option<Release> {
+    let stored_release = read_marker(&config.data_directory);
+    let is_undone = stored_release > chain.release()
+        && (stored_release > Some(Release::OWN) || Predecessor::find().is_some());
+    (if is_undone { stored_release } else { chain.release() })
+        .filter(|&release| release != Release::OWN)
 }
 
 /// Has `binary` check the node that `run_arguments` would start, and returns the binary's release.

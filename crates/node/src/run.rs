@@ -16,7 +16,7 @@ use crate::handle::SharedHandle;
 use crate::known_epochs::load_known_epochs;
 use crate::logging::schedule_exit;
 use crate::metrics::Metrics;
-use crate::releases::{Predecessor, check_data_release};
+use crate::releases::{Predecessor, check_data_release, select_release};
 use crate::runtimes::Runtimes;
 use crate::startup::Startup;
 use crate::{NodeConfig, NodeError};
@@ -65,7 +65,7 @@ pub fn run_node(config: &NodeConfig, fault: Option<Fault>) -> Result<(), NodeErr
 /// A supervisor restarts the installed binary, which may precede the release of the stored epoch.
 fn start_staged_release(config: &NodeConfig) -> Result<(), NodeError> {
     let (chain, _) = config.load_chain_and_keys()?;
-    if let Some(release) = load_known_epochs(config, &chain)?.find_other_release() {
+    if let Some(release) = select_release(config, &load_known_epochs(config, &chain)?) {
         let predecessor = Predecessor::find().unwrap_or(Predecessor::Starting);
         config.get_release_directory().execute_binary(release, predecessor)?;
     }

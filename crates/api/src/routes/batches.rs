@@ -10,7 +10,7 @@ use hinterland_api_types::{
     BatchAcknowledgement, BatchRequest, BatchResponse, ErrorCode, TradeOutcome,
 };
 use hinterland_types::{
-    Batch, BatchError, BatchId, Height, Name, Outcome, ResultLocation, SubmissionError,
+    Batch, BatchError, BatchId, Chain, Height, Name, Outcome, ResultLocation, SubmissionError,
 };
 
 use super::SharedState;
@@ -101,9 +101,14 @@ pub async fn submit_batch(
     // The response needs free memory, so requests that held theirs would block each other.
     drop((batch, reservation));
     let _permit = connection.acquire_response_permit().await?;
-    let results = collect_results(&state, &block, batch_id).await?;
-    let mut epoch_proofs = state.epochs.get_chain().list_epoch_proofs(block.proof.get_epoch());
-    epoch_proofs.retain(|proof| proof.get_next_epoch().0 > query.first_epoch);
+    let mut chain = Chain::clone(&state.epochs.get_chain());
+    let mut epoch_proofs = Vec::new();
+    if let Some(first_epoch) = query.first_epoch {
+        epoch_proofs = chain.list_epoch_proofs(block.proof.get_epoch());
+        epoch_proofs.retain(|proof| proof.get_next_epoch().0 > first_epoch);
+        chain = chain.to_genesis();
+    }
+    let results = collect_results(&state, &chain, &block, batch_id).await?;
     Ok(Json(BatchResponse { batch_id, height: block.height(), results, epoch_proofs })
         .into_response())
 }
@@ -174,8 +179,10 @@ fn contains_batch(block: &ProvableBlock, batch: &Batch) -> bool {
     block.block.batches().iter().any(|executed| executed.id() == batch.id())
 }
 
+/// Each receipt has those of its epoch proofs that `chain` lists.
 async fn collect_results(
     state: &ServerState,
+    chain: &Chain,
     block: &ProvableBlock,
     batch_id: BatchId,
 ) -> ApiResult<Vec<TradeOutcome>> {
@@ -184,8 +191,6 @@ async fn collect_results(
         batches.find(|(other, ..)| other.id() == batch_id).expect("block contains batch");
     let mut leaf_index = leaves.start;
 
-    // It lists no epoch proof, of which the response has one copy for all receipts.
-    let chain = state.chain.to_genesis();
     let view = state.wait_for_height(block.height()).await;
     let mut results = Vec::new();
     let mut originals = Vec::<(ResultLocation, usize)>::new();
@@ -196,7 +201,7 @@ async fn collect_results(
             cancellation = buyer_index.and_then(|index| view.find_cancellation(index, location));
             originals.push((location, results.len()));
         }
-        let receipt = outcome.is_final().then(|| block.create_receipt(&chain, leaf_index));
+        let receipt = outcome.is_final().then(|| block.create_receipt(chain, leaf_index));
         results.push(TradeOutcome {
             trade_id: trade.to_trade_id(),
             outcome,
@@ -213,7 +218,7 @@ async fn collect_results(
         match state.blocks.load_block(group[0].0.height).await {
             Ok(original) => {
                 for &(location, index) in group {
-                    results[index].receipt = original.create_receipt(&chain, location.leaf_index);
+                    results[index].receipt = original.create_receipt(chain, location.leaf_index);
                 }
             }
             Err(error) if error.code() == ErrorCode::Overloaded => break,

@@ -228,15 +228,18 @@ async fn a_missing_original_of_a_duplicate_leaves_the_other_results() {
 }
 
 #[tokio::test]
-async fn answer_has_each_epoch_proof_once_and_only_after_first_epoch() {
+async fn first_epoch_moves_the_later_epoch_proofs_from_the_receipts_to_the_answer() {
     let fixture = Fixture::default();
     let fixture = fixture.restore(fixture.chain.genesis_block(), Epoch(7));
     let mut server = TestServer::start_on_fixture(fixture, create_config(|_| {})).await;
     server.restore();
     let proofs = server.fixture.chain.list_epoch_proofs(Epoch(7));
-    for (parameter, expected) in [("", &proofs[..]), ("&first_epoch=7", &[])] {
-        let trades = ["a", "b"]
-            .map(|id| server.fixture.create_trade(&format!("{id}{}", expected.len()), 0, 1));
+    for (parameter, expected) in
+        [("", &[][..]), ("&first_epoch=0", &proofs), ("&first_epoch=7", &[])]
+    {
+        let trades = ["a", "b"].map(|id| {
+            server.fixture.create_trade(&format!("{id}{}{}", parameter.len(), expected.len()), 0, 1)
+        });
         let batch = server.sign_batch("exchange", trades.into());
         let path = format!("{WAIT_PATH}{parameter}");
         let answer = server.post(&path, "exchange", to_json(&batch));
@@ -245,7 +248,7 @@ async fn answer_has_each_epoch_proof_once_and_only_after_first_epoch() {
         let response: BatchResponse = answer.await.parse();
         assert_eq!(response.epoch_proofs, expected);
         for receipt in response.results.into_iter().map(|result| result.receipt.unwrap()) {
-            assert_eq!(receipt.epoch_proofs, []);
+            assert_eq!(receipt.epoch_proofs, if parameter.is_empty() { &proofs[..] } else { &[] });
             let complete = Receipt { epoch_proofs: proofs.clone(), ..receipt };
             complete.verify(&server.fixture.chain.to_genesis()).unwrap();
         }

@@ -44,8 +44,10 @@ enum Command {
     Schedule(ScheduleArgs),
     /// Prints the pending change of the nodes or of their release, and which nodes are ready
     ///
-    /// The exit status is 0 if no change is pending and every node runs the epoch's release.
+    /// The exit status is 0 if no change is pending and every node runs RELEASE.
     Status {
+        /// The expected release [default: the pending one, or else the latest that a node runs or has staged]
+        release: Option<Release>,
         #[command(flatten)]
         chain: ChainArgs,
         #[command(flatten)]
@@ -84,10 +86,10 @@ pub fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Stage { binary, config_files } => stage_binary(&binary, &config_files),
         Command::Schedule(args) => schedule_release(args),
-        Command::Status { chain, tls, wait_s, json } => {
+        Command::Status { release, chain, tls, wait_s, json } => {
             let options = tls.create_options()?;
             let reader = ChainReader::new(chain.load()?, Credentials::Anonymous, &options)?;
-            print_status(&reader, &options, Duration::from_secs(wait_s.into()), json)
+            print_status(&reader, &options, release, Duration::from_secs(wait_s.into()), json)
         }
     }
 }
@@ -146,12 +148,16 @@ fn schedule_release(args: ScheduleArgs) -> Result<()> {
 async fn print_status(
     reader: &ChainReader,
     options: &ClientOptions,
+    mut release: Option<Release>,
     wait: Duration,
     is_json: bool,
 ) -> Result<()> {
     let deadline = Instant::now() + wait;
     let report = loop {
-        let report = ReadinessReport::fetch(fetch_latest_epoch(reader).await, options).await?;
+        let mut report = ReadinessReport::fetch(fetch_latest_epoch(reader).await, options).await?;
+        release =
+            release.or(report.pending_change.as_ref().and_then(|pending| pending.change.release));
+        report.require_release(release);
         if report.describe_wait().is_none() || Instant::now() >= deadline {
             break report;
         }

@@ -275,6 +275,7 @@ async fn submit_transactions(
                 fetch_latest_epoch(&reader).await;
             }
             node_change::warn_about_archives(&reader.chain(), change);
+            node_change::warn_about_replacement(&reader, change).await;
         }
         let receipt =
             reader.submit_transaction_with(signed, payments.get_similar_reference()).await;

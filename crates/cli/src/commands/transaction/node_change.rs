@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_provisioning::key_files::read_node_public_keys;
 use hinterland_provisioning::manifest::check_node_addresses;
@@ -108,6 +108,25 @@ pub async fn wait_for_api_urls(
         request_timeout = deadline
             .saturating_duration_since(Instant::now())
             .clamp(MIN_REQUEST_TIMEOUT, 2 * request_timeout);
+    }
+}
+
+/// Says so if the first producer that answers has another pending change than `change`.
+pub async fn warn_about_replacement(reader: &ChainReader, change: &NodeChange) {
+    let requests =
+        reader.chain().iter_node_ids(Role::Producer).map(|node| Box::pin(reader.get_change(node)));
+    if let Ok(Ok((response, _))) = timeout(MIN_REQUEST_TIMEOUT, select_ok(requests)).await
+        && let Some(pending) = response.readiness.pending_change
+        && pending.change.epoch == change.epoch
+        && pending.change != *change
+    {
+        let name = pending
+            .change
+            .release
+            .map_or("change of the nodes".into(), |release| format!("release {release}"));
+        eprintln!(
+            "warning: unless it has executed before, this change discards the pending {name}"
+        );
     }
 }
 
