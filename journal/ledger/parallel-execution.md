@@ -23,8 +23,31 @@ Optimistic parallel execution of the rules was not built. One member is party to
 
 `taskset -c CORES target/release/examples/replay SCENARIO`, column `replay`, in µs of wall time per trade, with thin LTO on an AMD EPYC (Zen 3).
 
-SCALING
+The machine had 32 vCPU and ran only these six cases, at the same time. The CPU time of all threads and stages is in parentheses.
 
-The rules and then the result tree are the critical path on four cores. The result tree could be split by subtree, which was not built.
+| Scenario | One core | Two cores | Four cores |
+|---|---|---|---|
+| `TwoSided/2000/20000` | 1.09, 1.11, 1.18 (3.5 to 3.6) | 1.16, 1.00, 0.87 (3.6 to 4.0) | 0.84, 0.72, 0.76 (3.8 to 4.1) |
+| `TwoSided/100/250000` | 1.09, 1.13, 1.10 (1.6 to 1.7) | 0.80, 0.73, 0.65 (1.5 to 1.6) | 0.59, 0.60, 0.54 (1.5 to 1.8) |
+
+The estimate for 20,000 trades on two cores was 0.7 µs, and one run gained nothing. Two vCPUs may be threads of one core, which was not checked.
+
+By the times of the stages, the rules and then the result tree are the critical path on four cores. The result tree could be split by subtree, which was not built.
+
+## One core
+
+`hinterland-scenarios measure --network loopback --validators 4 --archives 2 --pin-validators -- --rate RATE --duration-s 12 --warm-up-s 4` on the same machine, one run each. The threads are in ms of CPU time per second.
+
+| Trades/s | Huge pages | p99 (ms) | Cores | Protocol | Executor | Verifier | Index | Log |
+|---|---|---|---|---|---|---|---|---|
+| 205,000 | Yes | 812 | 0.84 | 447 | 206 | 80 | 38 | 31 |
+| 220,000 | No | 884 | 0.91 | 471 | 230 | 81 | 35 | 33 |
+| 220,000 | No | 2,763 | 0.99 | 506 | 275 | 72 | 58 | 26 |
+| 235,000 | Yes | 1,534 | 0.99 | 513 | 302 | 58 | 43 | 32 |
+
+A trade costs 4.1 µs, with or without huge pages, and the aim of 400,000 trades/s allows 2.5. Execution takes 1.0, and the protocol thread 2.1. In a profile at 100,000 trades/s, that thread's largest parts were
+the signatures of chunks with 0.47 µs, the kernel with 0.3 and the decoding of columns with 0.3.
+
+## Tests
 
 The simulator turns the pool off, because its tests count allocations per thread. `prepared_and_unprepared_execution_give_the_same_blocks` compares one thread with the pool on every block.

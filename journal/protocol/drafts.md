@@ -32,4 +32,20 @@ The extra messages changed the random draws of the simulator. One test of a know
 
 ## Measurement
 
-BOX
+In the simulator, where every node has its own cores, a build and a replay of 150 ms each overlap: `replay_overlaps_the_build` requires a block to be final at least 112 ms sooner than without drafts.
+
+**On one machine drafts gain nothing.** The table is from `hinterland-scenarios measure --network ordinary -- --rate 30000 --duration-s 18 --warm-up-s 4` on an otherwise idle AMD EPYC (Zen 3) with 32 vCPU. One binary ran alternately
+with and without sending drafts. Times are in ms, and every run passed its checks.
+
+| | Without drafts | With drafts |
+|---|---|---|
+| A trade's latency, p99 | 1,049, 953, 1,032 | 1,013, 1,083, 997 |
+| A trade's latency, p50 | 705, 665, 676 | 671, 653, 675 |
+| Seal to final, p50 | 302, 273, 274 | 278, 265, 278 |
+| Mean build | 23, 16, 21 | 44, 37, 57 |
+| Mean replay | 91, 74, 78 | 89, 79, 91 |
+
+The validators use 20 of the cores on average. A replay needs about 15 ms of CPU time, and takes 80 because 110 nodes start it together. With drafts, the nodes in the producer's region start during the build and
+take its cores, which doubles it. The expected gain was the 20 ms of the build, and that was a wrong guess for this machine. The aim of a p99 of 780 ms is missed by over 200 ms.
+
+Drafts stay for separate machines, where the build took 69 ms while the validators were idle. **That gain has not been measured.**
