@@ -181,6 +181,9 @@ impl House<'_> {
         move_earnings(&mut self.earnings, "utility-001", "utility-000", 100 * 5_000 * UNIT);
         self.write_trade("corrected", "utility-000", "utility-001", 100, 50);
         assert_eq!(self.submit_trade("mistake", 1).list_results(), ["cancelled"]);
+        let withdrawal =
+            "withdraw --dir net --as utility-000 --buyer utility-000 --seller utility-001 mistake";
+        assert_eq!(self.workspace.run_command(withdrawal, 1).list_results(), ["cancelled"]);
         assert_eq!(self.submit_trade("corrected", 0).list_results(), ["settled"]);
 
         self.write_trade("loss", DEFAULTER, "utility-002", 200, 90);
