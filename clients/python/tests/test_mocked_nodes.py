@@ -57,6 +57,7 @@ def start_submission(trades, height=10, chain=None, intent=Intent.CONFIRM):
     router = create_router()
     reader = Mock(**{"list_open_items.return_value": [], "find_pending.return_value": None})
     reader.synchronize_height.return_value = 0
+    reader.list_cancellations.return_value = ([], 0)
     signer = Mock(**{"sign_batch.return_value": Mock(id="own", expiry_slot=height + 60)})
     signer.name = TRADE.buyer
     submission = Submission(chain or Chain(GENESIS), signer, reader, router, create_header(height), trades, intent)
@@ -241,7 +242,7 @@ def test_refused_trade_that_settles_before_its_lookup_is_settled():
 @pytest.mark.parametrize(
     ("lookup", "expected"),
     [
-        (TradeStatus("settled", Mock(trade=TRADE, outcome="settled")), "settled"),
+        (TradeStatus("settled", Mock(trade=TRADE, outcome="settled", height=5)), "settled"),
         (TradeStatus("withdrawn", Mock(trade=TRADE, outcome="withdrawn", submitter=TRADE.buyer)), "withdrawn"),
         (TradeStatus("withdrawn", Mock(trade=TRADE, outcome="withdrawn", submitter=TRADE.seller)), "conflict"),
         (TradeStatus("unknown"), "outside_window"),

@@ -123,6 +123,8 @@ class Submission:
         self._superseded: set[Identity] = set()
         self._batches: list[_OutstandingBatch] = []
         self._reads = ReadQueue()
+        # Separate, so that a search that keeps failing does not delay the results that it has found.
+        self._cancellation_reads = ReadQueue()
         self._cancellations = CancellationChecker(reader, signer.name)
         self._refusals = RefusalChecker(
             chain,
@@ -204,14 +206,14 @@ class Submission:
         return find_trade()
 
     def _is_executed(self) -> bool:
-        has_reads = self._unresolved and (self._reads or self._refusals.held_refusals)
+        has_reads = self._unresolved and (self._reads or self._cancellation_reads or self._refusals.held_refusals)
         return not (self._batches or self._over_quota or has_reads)
 
     def _run_until(self, is_done: Callable[[], bool], deadline: float, *, may_send: bool = True) -> None:
         while not is_done() and time.monotonic() < deadline:
             if may_send and self._cursor.height >= self._min_signing_height:
                 self._send_batches(min(deadline, time.monotonic() + _SEND_INTERVAL_S))
-            for read in (self._read_feed, self._reads.run_reads):
+            for read in (self._read_feed, self._reads.run_reads, self._cancellation_reads.run_reads):
                 try:
                     read(deadline)
                 except UnavailableError as error:
@@ -469,7 +471,7 @@ class Submission:
     def _queue_original(self, result: FinalResult) -> None:
         """Resolves a resubmission with its original `result`, once it is known whether that is cancelled."""
         if result.outcome == "settled":
-            self._reads.add_read(partial(self._check_cancellation, result), result.height)
+            self._cancellation_reads.add_read(partial(self._check_cancellation, result), result.height)
         else:
             self._resolve_final(result)
 
