@@ -94,3 +94,8 @@ first second, with links at a quarter of their rate, so it was probably short of
 - A burst between two members that have not traded lately looks withheld while one of them is behind. In the simulator, 5,000 such trades every 500 ms on top of a full load took the pending
   confirmations to 110,000 in 40 s, still rising. Ignoring silence in that state gave 93,000, and was dropped.
 - A counterparty that confirms slowly and steadily paces all trades of a signer during a congestion, because a batch mixes counterparties.
+
+## A withdrawal waited 28 s on an idle chain
+
+A tester (a model) left 130,000 confirmations of one member unmatched, which turns pacing on without congestion. Another member's file then followed a counterparty that confirmed
+200 trades/s, because every match renewed the wait of 4 s, and its withdrawal waited behind the file. Without congestion the 4 s now count from the batch's admission, except for a signer that is itself that far ahead.

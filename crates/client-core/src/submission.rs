@@ -34,6 +34,9 @@ pub trait UpdateSink<R> {
     /// Reports that the confirmation got `quota_exceeded`, and waits for a retry.
     fn add_over_quota(&mut self, recipient: &R);
 
+    /// Reports that the ledger has answered, even if the resolution still needs a read.
+    fn add_answer(&mut self, _recipient: &R) {}
+
     /// Ends the submission.
     fn add_resolution(&mut self, queued: QueuedTrade<R>, resolution: Resolution);
 }

@@ -398,6 +398,7 @@ impl<R> Tracker<R> {
             let Some((key, entry)) = candidates.min_by_key(|(_, entry)| entry.sequence) else {
                 continue;
             };
+            updates.add_answer(&entry.queued.recipient);
             // A `Mismatch` may be another process's, or be caused by its later replacement.
             let may_have_other_cause = result.outcome == Outcome::Mismatch
                 && (has_foreign_batch || entry.queued.intent == Intent::Replace);

@@ -101,6 +101,13 @@ impl UpdateSink<Recipient> for Delivery {
         }
     }
 
+    /// The submitter gets the block's `batches`, even without another update.
+    fn add_answer(&mut self, recipient: &Recipient) {
+        if let Recipient::Bulk { sender, .. } = recipient {
+            self.get_group(sender);
+        }
+    }
+
     fn add_over_quota(&mut self, recipient: &Recipient) {
         if let Recipient::Bulk { sender, tag } = recipient {
             self.get_group(sender).over_quota_tags.push(*tag);

@@ -85,8 +85,15 @@ impl Unmatched {
         let surplus =
             if counts_withheld { participant.unmatched_count } else { participant.surplus };
         let allowance = self.get_allowance(context, participant);
-        let is_overdue = context.now() >= queued.admitted_at.max(participant.matched_at) + MAX_WAIT
-            && self.totals().surplus < pool_size / 3;
+        // With spare capacity, other members' confirmations must not tie a signer to a slow counterparty.
+        let follows_matches = is_congested || participant.unmatched_count > pool_size / 4;
+        let is_overdue = match follows_matches {
+            true => {
+                context.now() >= queued.admitted_at.max(participant.matched_at) + MAX_WAIT
+                    && self.totals().surplus < pool_size / 3
+            }
+            false => context.now() >= queued.admitted_at + MAX_WAIT,
+        };
         if is_overdue || surplus + batch.trade_count() <= allowance {
             return false;
         }

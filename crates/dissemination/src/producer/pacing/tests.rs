@@ -142,6 +142,20 @@ fn signer_near_the_quota_waits_for_a_counterparty_that_follows_even_without_cong
 }
 
 #[test]
+fn without_congestion_the_confirmations_of_others_hold_a_batch_for_at_most_4_s() {
+    let mut streams = Streams::start();
+    streams.record_trades(2, [2, 3], 0..130_000);
+    streams.record_trades(1, [0, 1], 1_000..9_000);
+    streams.set_time(3_500);
+    streams.record_trades(0, [0, 1], 1_000..1_100);
+    for (time_ms, expected) in [(3_999, true), (4_000, false)] {
+        streams.set_time(time_ms);
+        let is_ahead = streams.is_batch_ahead(sign_trades(1, [0, 1], 9_000..10_000), false);
+        assert_eq!(is_ahead, expected, "time_ms is {time_ms}");
+    }
+}
+
+#[test]
 fn withheld_confirmations_count_in_a_congestion_once_they_fill_half_of_the_pool() {
     let mut streams = Streams::start();
     for (numbers, expected) in [(0..250_000, false), (250_000..251_000, true)] {
