@@ -18,6 +18,10 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The watermark, and the commands of a restore](protocol/watermark.md)
 - [The cost of signatures](protocol/signatures.md)
 - [Naming the cause of a stall](protocol/diagnosis.md)
+- [Executing a block while its producer builds it](protocol/drafts.md)
+- [Changes that wait for their nodes](protocol/pending-changes.md)
+- [Switching releases without a maintenance window](protocol/releases.md)
+- [Seven slow producers, and a leader that is catching up](protocol/slow-rotation.md)
 
 ## Data path and network
 
@@ -32,13 +36,16 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A second relay or erasure coding](data-path/erasure-coding.md)
 - [Short queues on saturated links](data-path/saturation.md)
 - [The tail at 3,000 trades/s, and the repair delay](data-path/repair-delay.md)
-- [Keeping counterparties at the same pace](data-path/counterparty-pacing.md)
 - [Isolating one party's burst](data-path/bursts.md)
 - [Catching up across regions](data-path/catch-up.md)
 - [The peer transport: TCP or QUIC](data-path/transport.md)
 - [Detecting dead peer connections](data-path/dead-connections.md)
 - [Detecting a connection that the kernel believes alive](data-path/dead-lanes.md)
 - [Name resolution and proxies](data-path/name-resolution.md)
+- [Catching up under load](data-path/catch-up-under-load.md)
+- [Longer chunks and larger groups of signatures](data-path/chunk-size.md)
+- [Batches by column](data-path/column-encoding.md)
+- [Pacing and selection by matched identities](data-path/matching.md)
 
 ## Ledger
 
@@ -56,6 +63,11 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [One table of rules, typed records and postings](ledger/ledger-structure.md)
 - [A hold only delays a reused id](ledger/hold-and-reused-ids.md)
 - [A gate extension that waits through an outage](ledger/expiry-hold.md)
+- [Cancellations and booked trades](ledger/cancellations.md)
+- [Books, cycles and entries beside the released formats](ledger/clearing-books.md)
+- [Exposure on a trade's path](ledger/exposure.md)
+- [The cost of a participant in a block](ledger/member-tables.md)
+- [Execution on several cores](ledger/parallel-execution.md)
 
 ## Storage
 
@@ -67,6 +79,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [One state machine for old blocks](storage/history-state-machine.md)
 - [One budget for the disk](storage/disk-budget.md)
 - [A day's trades: restart, join and soak](storage/soak.md)
+- [Reading the trade index before the seal](storage/index-prefetch.md)
+- [Only archives and producers keep the member index](storage/member-index-roles.md)
 
 ## API, clients and commands
 
@@ -90,6 +104,15 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [One receipt file per run](clients/receipt-file.md)
 - [Process 1, and volumes of another user](clients/containers.md)
 - [Starting 110 nodes on two cores](clients/few-cores.md)
+- [Bank files](clients/bank-files.md)
+- [The storm of TLS handshakes](clients/handshakes.md)
+- [Submitting a million rows](clients/large-files.md)
+- [Reactions to lateness that do not multiply the load](clients/lateness.md)
+- [What a member costs](clients/many-members.md)
+- [Sending a replacement again](clients/repeated-replacements.md)
+- [What the outbox sends after a restart](gateway/outbox-order.md)
+- [The gateway's speed](gateway/speed.md)
+- [The gateway's SQL tables](gateway/sql-tables.md)
 
 ## Targets and baselines
 
@@ -114,6 +137,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 | Decision | Replaced by |
 |---|---|
 | [Equivalent payment references](ledger/payment-references.md) | [Exact payment references](ledger/exact-payment-references.md) |
+| [Keeping counterparties at the same pace](data-path/counterparty-pacing.md) | [Matching](data-path/matching.md) |
 | [Stall blocks](protocol/stall-blocks.md) | [Attempts](protocol/attempts.md) |
 | [Memory during a stall](protocol/stall-memory.md) | [Attempts](protocol/attempts.md) |
 | [The work of each voting round](protocol/voting-path.md) | [Three delays](protocol/three-delays.md) |
@@ -324,3 +348,4 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Waiting submissions took 2.6 GB of a producer's memory](bugs/waiting-requests-bypass-budget.md)
 - [`withdraw` reported an earlier trade's result for a reused id](bugs/withdraw-reports-earlier-trade.md)
 - [`withdraw` waited once per trade](bugs/withdraw-timeout-per-trade.md)
+- [Four schedules with restores that failed](bugs/schedules-with-restores.md)

@@ -9,9 +9,8 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | Defect | Test |
 |---|---|
 | A quorum of retired keys signs a block of another branch, which is a [limit of safety](../docs/promises.md#limits-of-safety) | `block_of_another_branch_does_not_verify…` |
-| A change to nodes that do not run | `validators_refuse_a_change_whose_quorum…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
-| Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `backup_fills_the_slot_of_a_withholding_primary…`, `isolated_producer_ends_no_term…` |
+| Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `isolated_producer_ends_no_term…` |
 | A delayed catch-up | `node_catches_up_within_10_s_although_seven_peers…` |
 | A rerun on a slow link | `a_deadline_waits_for_the_original_results…`, `refusals_are_looked_up_if_the_open_items…` |
 | Python's search on a slow link | `test_search_whose_uploads_time_out…` |
@@ -22,9 +21,8 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | `a_removed_node_gets_no_token_before…` |
-| One member's memory and pacing | `the_bound_on_the_sum_holds…`, `counterparty_that_withholds_does_not_throttle…`, `the_default_quota_of_one_member_fits…` |
+| One member's memory | `the_bound_on_the_sum_holds…`, `the_default_quota_of_one_member_fits…` |
 | A producer's flood | `relay_limits_the_rate…` |
-| Batches without sequence numbers | `overloads_of_unnumbered_batches…` |
 
 ## Consensus
 
@@ -34,9 +32,6 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | Faulty nodes that keep a timeout certificate from a time when the honest standby was unresponsive can skip it once more | [Reasoning](bugs/leaders-time-out-in-turn.md) |
 | With the CPU as the limit, twice the peak load settles 66% of the peak, because a third of the confirmations stay pending | [20 nodes on four cores](protocol/late-blocks.md#with-the-cpu-as-the-limit), one run |
 | `load-step` with 20 nodes on two cores has gaps of 3.4 to 3.6 s and leaves trades without a result. Stalls, lost heartbeats and the complaints of producers whose slots were skipped end terms | [Loopback](protocol/late-blocks.md#with-the-cpu-as-the-limit) |
-| A fallback block takes one slot when a primary takes 635 ms, one validator is down and two cannot replay at once | [One of 10,000 schedules with restores](protocol/restore-certificates.md) |
-| After three restores, a validator whose replay takes 96 s had caught up but not finished its backfill at the deadline. The blocks had arrived 0.1 s earlier | `simulate --seed 20200236`, one of two failures in 100,000 schedules. It has no scripted test |
-| Two trades stay unsettled after a restore that restarts a producer's retired twin, which then receives the client's batches. The other producers are mute or censor. The cause is probably in the simulator, and is not confirmed | `simulate --seed 20248150`. It has no scripted test |
 | A leader that restarts with its clock set back to exactly the millisecond of its first round repeats a view. That is evidence against it, and no threat to safety | [Reasoning](reviews/simulation-findings.md#remaining-risk) |
 | With six mute producers and one of 750 ms, which P6 does not cover, 16 blocks in 33 s are fallback blocks, and p99 is 28 s | Simulator: `slow_producer_gets_regular_blocks_…` with that time |
 
@@ -49,6 +44,7 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
 | With the client core in place of the model client, `backups_of_an_overdue_slot_omit_a_stream…` misses a slot, and `f_relays_that_forward_after_the_repair…` has a p99 of 1,501 ms. Neither is diagnosed | [Simulator](clients/client-core.md#the-simulator) |
 | The simulator has no declarations of lost blocks and no disk limit, and never combines pruning with a restore | [Reading](storage/history-state-machine.md) |
+| The simulator sends no clearing action, and the model of the clearing property test has the same author as the rules | Reading |
 
 ## Data path
 
@@ -67,20 +63,24 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | On a link far below 1 MB/s within a region or 250 kB/s between regions, copies of a block compete: at 60 kB/s a burst of 10,000 trades took 284 s to fetch | [Simulator](bugs/lost-answer-delays-catch-up.md) |
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
 | With 22 validators on one core at 5,000 trades/s, the first node is active 26 to over 40 s after a pause of 12 s, against 9 to 28 s in `d178784`. The [loss of its sessions](data-path/dead-lanes.md) is the likely cause | Runs by a tester (a model) |
-| 2,000 clients that start together get their receipts up to 17 s late, for up to 24 s | [Separate machines](measurements/where-the-time-goes.md#beyond-the-limit) |
-| At 40,000 trades/s, a validator on 100 Mbit/s that fell 20 blocks behind did not catch up | [Separate machines](measurements/where-the-time-goes.md#why-the-last-ones-were-last) |
+| After all producers restart, 2,000 members on eight cores need 10 s to return to a p99 of 1 s. One `bench` with that many needs over 16,000 descriptors | [One machine](clients/handshakes.md) |
+| The fixes for a lagging validator on 100 Mbit/s, and for 2,000 clients that start together, have not run on separate machines | [The run that showed both](measurements/where-the-time-goes.md) |
+| On links of 5 Mbit/s, an emptied validator fetches an answer up to four times. A snapshot with 180 million identities has 8.6 GB, so it cannot arrive in 25 s | [Simulator and computation](data-path/catch-up-under-load.md) |
+| In an overload on one core, goodput is below the rate that the same validators sustain | [One machine](data-path/matching.md) |
+| After a release activates, trades wait 3 to 5 s beyond the gap | [Emulated network](protocol/releases.md) |
 
 ## Members and storage
 
 | Defect | Evidence |
 |---|---|
-| The first read of a block that the member index has not reached is as slow as a scan | [Loopback](storage/member-index.md#costs) |
+| On archives and producers, the first read of a block that the member index has not reached is as slow as a scan | [Loopback](storage/member-index.md#costs) |
 | A copy-on-write file system or flash storage keeps overwritten keys | [Reading](reviews/assumption-audit.md#remaining-limits) |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](storage/soak.md#what-the-soak-found) |
 | `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](reviews/promise-audit.md) |
 | An emptied archive that is 150 ms from the other fetches 5 blocks/s at 3,000 trades/s, so it may not catch up at a much higher load | [One run](bugs/archive-asks-pruned-peers.md) |
 | A node that waits for a change of the nodes dials its peers four times a second. Six raised each member's CPU use from 2% to 11% of a core | One run by a tester (a model) |
 | The CPU time of a search is not charged to its member | Reading |
-| The day heads add about 5 µs per trade with 9,000 members and small blocks, and 60 bytes per member and trading day to every checkpoint | [Replay benchmark](ledger/day-heads.md) |
-| `submit` of 1,000,000 rows takes 22 s, against 16 s in `d178784`. If the parties submit in opposite order, it takes 38 to 44 s, against 30 to 33 s, and peaks at 1.3 GB if one party gets 500,000 rows ahead, as `d178784` does | [The lookup](clients/permanent-record-of-ids.md), [the quota retries](clients/client-core.md) |
+| `submit` of 1,000,000 rows misses its aims of 6 s and 256 MiB. Pending rows still take about 1 kB each | [Busy machine](clients/large-files.md) |
+| Risk prices raise a validator's CPU time by 11.5% to 13%, against an aim of 10% | [Loopback](ledger/exposure.md) |
+| The gateway's retry of a replacement that executed just before a crash can undo another process's later replacement | Reading |
 | Each validator verifies every report of a restore, which takes 49 CPU seconds in all with 100 validators and grows with the square | [Loopback](protocol/watermark.md) |
