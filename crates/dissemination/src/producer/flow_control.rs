@@ -9,9 +9,9 @@ use hinterland_types::{Authority, Batch, Name, Role};
 use super::outcomes::InclusionLimit;
 use super::stream::Relays;
 use super::{Producer, get_authority};
+use crate::StreamId;
 use crate::context::Context;
 use crate::store::{ChunkStore, Stream};
-use crate::{MAX_CHUNK_BYTES, StreamId};
 
 /// The streams together hold this many blocks of unexecuted batches.
 const BACKLOG_BLOCK_COUNT: usize = 3;
@@ -43,7 +43,8 @@ impl Producer {
                 self.congested_until = context.now() + CONGESTION_TIMEOUT;
             }
         }
-        let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
+        self.stream.resize_chunks(context, &self.quorum);
+        let run_bytes = self.stream.get_run_capacity();
         let min_bytes = if context.now() >= self.flush_at { 1 } else { run_bytes };
         self.send_queued_batches(context, store, min_bytes);
     }
@@ -86,7 +87,7 @@ impl Producer {
     fn take_run(&mut self, context: &Context) -> Vec<Arc<Batch>> {
         let mut batches = Vec::<Arc<Batch>>::new();
         let mut byte_count = 0;
-        let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
+        let run_bytes = self.stream.get_run_capacity();
         let backlog_limit = self.get_backlog_limit(context);
         let is_congested = context.now() < self.congested_until;
         loop {

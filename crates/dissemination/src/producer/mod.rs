@@ -6,6 +6,7 @@
 
 mod admission;
 mod built_block;
+mod chunk_size;
 mod flow_control;
 mod outcomes;
 mod pacing;

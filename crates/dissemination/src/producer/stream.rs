@@ -10,11 +10,12 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::chunk_size::ChunkLoad;
 use super::quorum::{QuorumTracker, get_round_trip};
 use crate::chunk::ChunkWriter;
 use crate::context::Context;
 use crate::store::{ChunkStore, Run, Stream};
-use crate::{Chunk, DataMessage, MAX_CHUNK_BYTES, RelayDuty, StreamId, StreamStatus};
+use crate::{BASE_CHUNK_BYTES, Chunk, DataMessage, RelayDuty, StreamId, StreamStatus};
 
 /// The bounds on the time for which a partial chunk waits for further batches.
 const MIN_FLUSH_DELAY: Duration = Duration::from_millis(3);
@@ -82,7 +83,27 @@ impl OwnStream {
 
     /// Estimates the length of the encoded batches that `payload_bytes` of chunks carry.
     pub fn estimate_batch_bytes(&self, payload_bytes: usize) -> usize {
-        payload_bytes * self.writer.run_capacity_bytes / MAX_CHUNK_BYTES
+        payload_bytes * self.writer.run_capacity_bytes / BASE_CHUNK_BYTES
+    }
+
+    /// Estimates the length of the encoded batches that fill the next chunk.
+    pub fn get_run_capacity(&self) -> usize {
+        self.estimate_batch_bytes(self.writer.chunk_bytes)
+    }
+
+    /// Sets the length of the further runs' chunks.
+    pub fn resize_chunks(&mut self, context: &Context, quorum: &QuorumTracker) {
+        let groups = context.topology.groups().iter();
+        let load = ChunkLoad {
+            stream_bytes_per_s: quorum.get_bytes_per_s(self.id),
+            total_bytes_per_s: quorum.iter_rates().sum(),
+            relay_count: groups.clone().map(|group| group.validators.len()).max().unwrap_or(0),
+            member_count: groups.map(|group| group.iter_members().count()).max().unwrap_or(0),
+        };
+        // Saturated links may be slower than any that the load assumes.
+        let is_saturated = quorum.is_saturated(context);
+        self.writer.chunk_bytes =
+            if is_saturated { BASE_CHUNK_BYTES } else { load.select_chunk_bytes() };
     }
 
     pub fn has_unsent_chunk(&self) -> bool {
