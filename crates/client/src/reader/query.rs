@@ -61,7 +61,10 @@ impl ChainReader {
         lag: u64,
         query: impl Fn(NodeId) -> F,
     ) -> Answer<T> {
-        let roles = if lag > MAX_RECENT_BLOCK_COUNT { &HISTORY_ROLES } else { &READ_ROLES };
+        // If the only archive always came first, it could limit the rate with short answers.
+        let mut history_roles = HISTORY_ROLES;
+        history_roles[..2].shuffle(&mut rand::rng());
+        let roles = if lag > MAX_RECENT_BLOCK_COUNT { &history_roles } else { &READ_ROLES };
         self.query_with_token(roles, query).await
     }
 

@@ -219,9 +219,18 @@ async fn a_node_whose_pages_are_short_does_not_stay_preferred() {
     };
     let options = ClientOptions::default();
     let reader = connect_to_nodes(fixture.chain, Duration::ZERO, options, respond).await;
-    reader.raise_verified_height(Height(1_000));
-    for _ in 0..100 {
-        reader.read_feed_page(get_utility_name(0), Height(0).into()).await.unwrap();
+    for (height, roles) in [(8, &[Role::Validator][..]), (1_000, &[Role::Archive, Role::Producer])]
+    {
+        reader.raise_verified_height(Height(height));
+        for _ in 0..200 {
+            reader.read_feed_page(get_utility_name(0), Height(0).into()).await.unwrap();
+        }
+        let asked_nodes = Vec::from_iter(asked_nodes.try_iter());
+        let is_expected = |node: &&NodeId| roles.contains(&node.role);
+        // A slow answer adds a request to the next node.
+        assert!(asked_nodes.iter().filter(is_expected).count() >= 200, "{asked_nodes:?}");
+        for node in reader.transport().list_nodes(roles, 0) {
+            assert!(asked_nodes.contains(&node), "{node} was not asked at height {height}");
+        }
     }
-    assert!(std::collections::BTreeSet::from_iter(asked_nodes.try_iter()).len() >= 4);
 }
