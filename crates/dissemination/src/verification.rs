@@ -10,11 +10,11 @@ use hinterland_types::{Batch, Chain, Directory, ProducerIndex, Role};
 
 use crate::ChunkId;
 use crate::context::{Context, Output};
-use crate::store::ChunkStore;
+use crate::store::{ChunkStore, Run};
 
 /// A task takes no further run beyond this many batches, which is about 5 ms of work.
 const MAX_TASK_BATCHES: usize = 256;
-/// Batches wait this long for others, because verifying many at once halves the cost of each.
+/// Batches wait this long for a full task, because verifying many at once halves the cost of each.
 const MAX_TASK_DELAY: Duration = Duration::from_millis(100);
 /// Older runs are left to the replay.
 const MAX_QUEUED_RUNS: usize = 4_096;
@@ -62,6 +62,8 @@ pub(crate) struct Verifier {
     queue: VecDeque<ChunkId>,
     /// When the next task starts, if one is queued and none is running.
     due_at: Instant,
+    /// The number of batches that have been queued since the queue was last empty.
+    queued_batch_count: usize,
     is_running: bool,
     suspicion_expiries: BTreeMap<ProducerIndex, Instant>,
 }
@@ -71,9 +73,10 @@ impl Verifier {
         self.suspicion_expiries.get(&producer).is_some_and(|&expiry| now < expiry)
     }
 
-    /// Queues the run that ends with the chunk `id`. Only a producer spends time on a suspect's
+    /// Queues `run`. Only a producer spends time on a suspect's
     /// batches, because it has to tell which of them its block may include.
-    pub fn push_run(&mut self, context: &Context, id: ChunkId) {
+    pub fn push_run(&mut self, context: &Context, run: &Run) {
+        let id = ChunkId { stream: run.stream, index: run.indexes.end - 1 };
         let is_producer = context.node.role == Role::Producer;
         if !is_producer && self.is_suspect(context.now(), id.stream.producer) {
             return;
@@ -81,6 +84,11 @@ impl Verifier {
         if self.queue.is_empty() {
             let delay = (context.get_time_to_next_slot() / 2).min(MAX_TASK_DELAY);
             self.due_at = context.now() + if is_producer { Duration::ZERO } else { delay };
+            self.queued_batch_count = 0;
+        }
+        self.queued_batch_count += run.batches.len();
+        if self.queued_batch_count >= MAX_TASK_BATCHES {
+            self.due_at = self.due_at.min(context.now());
         }
         if self.queue.len() == MAX_QUEUED_RUNS {
             self.queue.pop_front();

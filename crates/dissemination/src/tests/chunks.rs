@@ -178,3 +178,18 @@ fn fast_stream_does_not_enlarge_the_window_of_an_idle_one() {
     assert!(fast_window > Some(1 << 20), "fast_window is {fast_window:?}");
     assert_eq!(idle_window, Some(crate::producer::BASE_WINDOW_BYTES));
 }
+
+#[test]
+fn validator_verifies_a_full_group_of_batches_at_once_and_lets_a_smaller_one_wait() {
+    for (batch_count, is_verified) in [(255, false), (256, true)] {
+        let (mut node, mut stream) = start_validator();
+        let batches = Vec::from_iter((0..batch_count).map(|label| create_batch(label, 1)));
+        for chunk in batches.chunks(50).flat_map(|run| stream.write_run(&FIXTURE.chain, run)) {
+            let message = DataMessage::Chunk(chunk, RelayDuty::None);
+            node.data_path.handle_message(PEER, message, |_| None).unwrap();
+        }
+        node.data_path.advance();
+        let mut outputs = std::iter::from_fn(|| node.data_path.poll_output());
+        assert_eq!(outputs.any(|output| matches!(output, Output::Verify(_))), is_verified);
+    }
+}
