@@ -3,8 +3,6 @@
 
 use crate::{BASE_CHUNK_BYTES, MAX_CHUNK_BYTES};
 
-/// Every validator is assumed to have 100 Mbit/s, unless a quorum has acknowledged more.
-const MIN_LINK_BYTES_PER_S: usize = 12_500_000;
 /// The time in which a relay sends a chunk to its group.
 const MAX_FORWARDING_TIME_MS: usize = 25;
 /// The time within which each relay gets a chunk. TCP resets the congestion window of a connection that
@@ -21,8 +19,8 @@ pub(super) struct ChunkLoad {
 
 impl ChunkLoad {
     pub fn select_chunk_bytes(&self) -> usize {
-        let link_bytes_per_s = self.total_bytes_per_s.max(MIN_LINK_BYTES_PER_S);
-        let forwarded_bytes = link_bytes_per_s * MAX_FORWARDING_TIME_MS / 1_000;
+        // The links of a quorum have carried at least the total rate.
+        let forwarded_bytes = self.total_bytes_per_s * MAX_FORWARDING_TIME_MS / 1_000;
         let streamed_bytes = self.stream_bytes_per_s * MAX_IDLE_TIME_MS / 1_000;
         (forwarded_bytes / self.member_count.max(1))
             .min(streamed_bytes / self.relay_count.max(1))
@@ -38,7 +36,7 @@ mod tests {
     fn chunks_grow_only_as_far_as_both_the_link_and_the_stream_allow() {
         for (stream_bytes_per_s, total_bytes_per_s, relay_count, member_count, expected) in [
             (0, 0, 4, 5, 12_000),
-            (400_000, 2_800_000, 4, 10, 20_000),
+            (400_000, 28_000_000, 4, 10, 20_000),
             (4_000_000, 12_000_000, 25, 28, 12_000),
             (4_000_000, 28_000_000, 25, 28, 25_000),
             (40_000_000, 80_000_000, 25, 28, 48_000),

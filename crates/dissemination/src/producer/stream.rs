@@ -100,10 +100,7 @@ impl OwnStream {
             relay_count: groups.clone().map(|group| group.validators.len()).max().unwrap_or(0),
             member_count: groups.map(|group| group.iter_members().count()).max().unwrap_or(0),
         };
-        // Saturated links may be slower than any that the load assumes.
-        let is_saturated = quorum.is_saturated(context);
-        self.writer.chunk_bytes =
-            if is_saturated { BASE_CHUNK_BYTES } else { load.select_chunk_bytes() };
+        self.writer.chunk_bytes = load.select_chunk_bytes();
     }
 
     pub fn has_unsent_chunk(&self) -> bool {
