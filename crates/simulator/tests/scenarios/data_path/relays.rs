@@ -124,7 +124,7 @@ fn run_streams_that_exceed_one_connection(uses_client_core: bool) -> TestResult 
 #[test]
 fn fast_stream_of_a_small_group_uses_longer_chunks_and_a_slow_one_does_not() -> TestResult {
     let size = Size { validator_count: 4, region_count: 1 };
-    for (trades_per_s, expects_long_chunks) in [(5_000, false), (60_000, true)] {
+    for (trades_per_s, expects_long_chunks) in [(3_000, false), (20_000, true)] {
         let mut cluster = start_cluster(ClusterConfig {
             producer_count: 1,
             leader_count: 1,
