@@ -1,6 +1,6 @@
 # Longer chunks and larger groups of signatures
 
-**Neither is in the product.** Chunks still hold 12,000 bytes, and signatures are still verified in groups of 256. They are on the branch `bytes-chunk-size`.
+**Neither is in the product.** Chunks still hold 12,000 bytes, and signatures are still verified in groups of 256. Commit `1314b881` has both.
 
 ## Longer chunks
 
