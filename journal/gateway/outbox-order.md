@@ -57,6 +57,13 @@ A tester (a model) showed four defects on real processes, which our fault test h
 | A second withdrawal returned the first one's `not_pending`, and the trade settled | That the rule for a repeated replacement suits a withdrawal | A refused withdrawal always gets a new attempt |
 | A revoked agent reported `unauthorised` for a trade that had settled before its restart | That a refusal is a result | The status `unknown` |
 
+A second pass found two lost trades.
+
+| Defect | Our wrong assumption | Fix |
+|---|---|---|
+| After a fork and its restore, an abandoned result stayed `settled` | That a certificate which keeps a height keeps our block | On a chain with a restore, each start compares the latest stored block id |
+| After a restore, a settled trade whose late replacement had got `conflict` became `superseded` | The first fix above: that every refused replacement overtakes | It does not overtake terms that have been pending or final |
+
 ## Test
 
 `HINTERLAND_FAULT_ROUNDS=20 cargo test --release -p hinterland --test end_to_end gateway::faults` killed the gateways 40 times, and PostgreSQL and a node 20 times each. The buyer

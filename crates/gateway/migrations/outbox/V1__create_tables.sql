@@ -15,7 +15,8 @@ CREATE TABLE submissions (
     idempotency_key TEXT,
     accepted_at_ms INTEGER NOT NULL,
     status TEXT NOT NULL,
-    was_pending INTEGER NOT NULL DEFAULT 0,
+    -- Whether it has ever been pending or had a final result, even on an abandoned branch.
+    was_executed INTEGER NOT NULL DEFAULT 0,
     -- The highest verified height when the status was set.
     recorded_height INTEGER,
     -- The location of a final result.

@@ -189,15 +189,23 @@ impl Outbox {
 
 /// Opens the submissions again whose status a restore of the network has abandoned.
 async fn reopen_abandoned_submissions(store: &mut Store, reader: &ChainReader) -> Result<()> {
-    let mut cursor = store.find_cursor_below(Height(u64::MAX))?;
-    if cursor.is_none_or(|latest| latest.check_restores(&reader.chain()).is_ok()) {
+    let chain = reader.chain();
+    // Without a restore, another block at a stored height is a fork, which only the operators resolve.
+    if chain.iter_restores().next().is_none() {
         return Ok(());
     }
-    // Only a block id shows where a fork has left the chain.
-    while let Some(candidate) = cursor
-        && (candidate.block_id.is_none() || !is_block_kept(reader, candidate).await?)
-    {
+    // A certificate may keep the height of a forked block, so only a block id shows what is kept.
+    let (mut cursor, mut is_abandoned) = (store.find_cursor_below(Height(u64::MAX))?, false);
+    while let Some(candidate) = cursor {
+        match candidate.block_id {
+            Some(_) if is_block_kept(reader, candidate).await? => break,
+            Some(_) => is_abandoned = true,
+            None => is_abandoned |= candidate.check_restores(&chain).is_err(),
+        }
         cursor = store.find_cursor_below(candidate.height)?;
+    }
+    if !is_abandoned {
+        return Ok(());
     }
     let height = cursor.map_or(Height(0), |cursor| cursor.height);
     let count = store.reopen_submissions(height)?;

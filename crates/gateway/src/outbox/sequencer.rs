@@ -156,7 +156,11 @@ impl Sequencer {
         let entry = self.entries.get_mut(&submission.id).expect("it has been inserted");
         entry.is_recovered = true;
         for later in history.iter().filter(|other| other.id > submission.id) {
-            entry.record_later_submission(later);
+            // After a refused replacement, the member relies on the terms that had executed.
+            let is_refused = later.intent == Intent::Replace && later.status.is_refusal();
+            if !(is_refused && submission.was_executed) {
+                entry.record_later_submission(later);
+            }
         }
     }
 

@@ -24,7 +24,7 @@ const MAX_PROOF_RESULTS: usize = 1_000;
 const INTENT_NAMES: [(Intent, &str); 3] =
     [(Intent::Confirm, "confirm"), (Intent::Replace, "replace"), (Intent::Withdraw, "withdraw")];
 const SELECT: &str = "SELECT id, status, height, intent, trade, accepted_at_ms, allow_id_reuse, \
-                      idempotency_key, leaf_index FROM submissions";
+                      idempotency_key, leaf_index, was_executed FROM submissions";
 
 pub struct Store(Connection);
 
@@ -86,6 +86,7 @@ impl Store {
             status,
             height: None,
             leaf_index: None,
+            was_executed: false,
             intent,
             trade,
             accepted_at,
@@ -108,7 +109,8 @@ impl Store {
         self.0.prepare_cached(insert)?.execute((cursor.height.0 as i64, cursor.to_string()))?;
         let proof_ids = self.insert_proofs(changes, chain)?;
         let mut statement = self.0.prepare_cached(
-            "UPDATE submissions SET status = ?2, was_pending = was_pending OR ?2 = 'pending', \
+            "UPDATE submissions SET status = ?2, \
+             was_executed = was_executed OR ?2 = 'pending' OR ?6 IS NOT NULL, \
              recorded_height = ?3, height = ?4, leaf_index = ?5, proof_id = ?6, \
              trade = coalesce(?7, trade) WHERE id = ?1",
         )?;
@@ -170,7 +172,7 @@ impl Store {
             "UPDATE submissions \
              SET status = 'accepted', height = NULL, leaf_index = NULL, proof_id = NULL \
              WHERE status = 'pending' OR (status <> 'accepted' \
-             AND coalesce(height, recorded_height) > ? AND (proof_id IS NOT NULL OR was_pending \
+             AND coalesce(height, recorded_height) > ? AND (was_executed \
              OR (intent = 'withdraw' AND id = (SELECT max(id) FROM submissions AS other \
              WHERE other.identity_hash = submissions.identity_hash))))",
             [height.0 as i64],
@@ -251,6 +253,7 @@ fn read_submission(row: &Row) -> rusqlite::Result<Submission> {
         status: row.get::<_, Text<_>>(1)?.0,
         height: row.get::<_, Option<i64>>(2)?.map(|height| Height(height as u64)),
         leaf_index: row.get(8)?,
+        was_executed: row.get(9)?,
         intent: intent.ok_or(FromSqlError::InvalidType)?.0,
         trade: borsh::from_slice(row.get_ref(4)?.as_blob()?).map_err(FromSqlError::other)?,
         accepted_at: DateTime(Timestamp(row.get::<_, i64>(5)? as u64)),

@@ -95,6 +95,9 @@ pub struct Submission {
     pub accepted_at: DateTime,
     #[serde(skip)]
     pub leaf_index: Option<u32>,
+    /// Whether it had been pending or final when it was read, even on an abandoned branch.
+    #[serde(skip)]
+    pub was_executed: bool,
     #[serde(skip)]
     pub options: RequestOptions,
 }

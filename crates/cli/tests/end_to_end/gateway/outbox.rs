@@ -116,6 +116,7 @@ fn a_restore_reopens_the_abandoned_results_and_corrects_the_tables() {
     back_up_network(&workspace);
 
     agent.api.send_request("POST", "/v1/trades?timeout_s=60", &create_trade("lost", "10"), 200);
+    agent.api.send_request("PUT", "/v1/trades?timeout_s=60", &create_trade("lost", "11"), 200);
     buyer.api.send_request("PUT", "/v1/trades?timeout_s=60", &create_trade("replaced", "2"), 202);
     let path = format!("/v1/trades?{}", format_identity("withdrawn"));
     buyer.api.send_request("DELETE", &path, &Value::Null, 200);
@@ -138,7 +139,7 @@ fn a_restore_reopens_the_abandoned_results_and_corrects_the_tables() {
     workspace.run_command(&import, 0);
 
     let [agent, buyer] = ["exchange", "utility-000"].map(start_gateway);
-    agent.api.wait_for_statuses(&["settled"; 2]);
+    agent.api.wait_for_statuses(&["settled", "settled", "conflict"]);
     buyer.api.wait_for_statuses(&["superseded", "withdrawn", "pending", "withdrawn"]);
     assert_eq!(agent.api.get_json("/v1/submissions/1"), kept);
     workspace.write_file("new.json", &agent.api.get_json("/v1/submissions/2/receipt").to_string());
@@ -155,4 +156,36 @@ fn a_restore_reopens_the_abandoned_results_and_corrects_the_tables() {
     let items = buyer.api.get_json("/v1/open-items")["items"].take();
     let trades = Vec::from_iter(items.as_array().unwrap().iter().map(|item| item["trade"].clone()));
     assert_eq!(trades, [create_trade("replaced", "2.00")]);
+}
+
+#[test]
+fn a_restore_reopens_the_results_of_a_fork_whose_heights_it_keeps() {
+    let workspace = start_small_devnet();
+    let names = workspace.list_node_names().join(" ");
+    let wait_for_height = |height| {
+        let find_status = || workspace.get_status("validator-0");
+        wait_for_value("further blocks", || {
+            find_status().filter(|s| s.finalized_height.0 > height)
+        });
+    };
+    wait_for_height(3);
+    back_up_network(&workspace);
+    let agent = Gateway::start(&workspace, "exchange", "");
+    let void =
+        agent.api.send_request("POST", "/v1/trades?timeout_s=60", &create_trade("T", "1"), 200);
+    drop(agent);
+    let last_height = workspace.get_status("validator-0").unwrap().finalized_height.0;
+    workspace.run_command("devnet down --dir net", 0);
+    copy_directory(&workspace, "backup", "net/data");
+    workspace.conceal_rollback(&names);
+    start_nodes(&workspace, &names);
+    wait_for_height(last_height + 10);
+    workspace.run_command("devnet down --dir net", 0);
+    workspace.restore_network("");
+    start_nodes(&workspace, &names);
+    wait_until_healthy(&workspace);
+
+    let agent = Gateway::start(&workspace, "exchange", "");
+    agent.api.wait_for_statuses(&["settled"]);
+    assert!(agent.api.get_json("/v1/submissions/1")["height"].as_u64() > void["height"].as_u64());
 }

@@ -18,6 +18,7 @@ fn create_history(requests: &[(Intent, i64, Status)]) -> Vec<Submission> {
         status,
         height: None,
         leaf_index: None,
+        was_executed: status == Pending,
         intent,
         trade: Trade { price_per_mwh: Price(price), ..trade.clone() },
         accepted_at: DateTime(Timestamp(0)),
