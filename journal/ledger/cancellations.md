@@ -27,7 +27,7 @@ each party at most once per submission. We did not measure this under overload.
 The ledger has no old headers, so it cannot verify the receipt. Each signer's `sign` does, and so does every node that still holds the block. A node that has pruned the block accepts the operators' word.
 
 We first relied on the node's check for a cancellation that was signed before a restore and names an abandoned block. A tester sent one to a node that had pruned that height, and reversed one trade twice. The action
-now names the block's epoch, which the ledger checks, because every restore starts a new one. Refusing on a node without the block would have ended cancellations at any age, and would not bind a faulty producer.
+then named the block's epoch, but both branches of a fork have the same one, and the tester repeated the double reversal. It now names the latest restore that its signers knew, and the ledger refuses it after any later one. Refusing on a node without the block would have ended cancellations at any age, and would not bind a faulty producer.
 
 ## Replacements and close-outs
 

@@ -79,15 +79,6 @@ impl Chain {
         Some(restored.last().map_or(chain, |state| self.select_state(state)))
     }
 
-    /// Returns the epoch of this chain's block at `height`. A block that a restore has abandoned has an earlier one.
-    pub fn find_block_epoch(&self, height: Height) -> Option<Epoch> {
-        self.find_block_state(height).map(|state| state.epoch)
-    }
-
-    fn find_block_state(&self, height: Height) -> Option<&Arc<EpochState>> {
-        self.list_states().iter().rfind(|state| state.start_block.height < height)
-    }
-
     /// Lists the proofs that lead from the genesis file to `epoch`, or to the epoch of `self` if
     /// that is earlier.
     pub fn list_epoch_proofs(&self, epoch: Epoch) -> Vec<Arc<EpochProof>> {
@@ -303,7 +294,9 @@ impl Chain {
     ) -> Result<EpochState, NodeChangeError> {
         let (mut nodes, mut scheme) = (self.nodes().clone(), self.current.scheme.clone());
         // A restore continues under the release of its start block, which undoes one that has no block.
-        let mut release = self.find_block_state(start_block.height).and_then(|state| state.release);
+        let start_state =
+            self.list_states().iter().rfind(|s| s.start_block.height < start_block.height);
+        let mut release = start_state.and_then(|state| state.release);
         if let Some(proof) = proof.as_node_change() {
             release = proof.change.release.or(release);
             nodes = self.apply_node_change(&proof.change)?;

@@ -154,8 +154,9 @@ pub enum AdminAction {
     CancelTrade {
         trade: Box<Trade>,
         location: ResultLocation,
-        /// The epoch of the receipt's block. After a restore, `location` alone may denote another result.
-        epoch: Epoch,
+        /// The epoch that the latest restore had started when the signers checked the receipt, or 0.
+        /// After a later restore, `location` may denote another result.
+        restore_epoch: Epoch,
         replacement: Option<Box<Trade>>,
     },
     /// Admits a participant that belongs to the clearing house, such as its default fund.

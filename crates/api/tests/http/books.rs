@@ -105,7 +105,7 @@ async fn book_and_statement_report_a_cancellation_and_a_late_replacement() {
             AdminAction::CancelTrade {
                 trade: trade.clone().into(),
                 location,
-                epoch: Epoch(0),
+                restore_epoch: Epoch(0),
                 replacement,
             },
             slot,
@@ -157,7 +157,7 @@ async fn waiting_batch_reports_the_cancellation_of_a_duplicate() {
     let action = AdminAction::CancelTrade {
         trade: trade.clone().into(),
         location,
-        epoch: Epoch(0),
+        restore_epoch: Epoch(0),
         replacement: None,
     };
     let signed = server.fixture.sign_transaction(action, Slot(1));

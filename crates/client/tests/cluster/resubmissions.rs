@@ -411,7 +411,8 @@ async fn cancel_trade(cluster: &Cluster, client: &Client, trade: &Trade) {
     let receipt = client.reader().find_trade(&trade.to_identity()).await.unwrap().into_receipt();
     let Receipt { height, leaf_index, .. } = receipt.unwrap();
     let (trade, location) = (trade.clone().into(), ResultLocation { height, leaf_index });
-    let action = AdminAction::CancelTrade { trade, location, epoch: Epoch(0), replacement: None };
+    let action =
+        AdminAction::CancelTrade { trade, location, restore_epoch: Epoch(0), replacement: None };
     apply_action(cluster, client.reader(), action).await;
 }
 

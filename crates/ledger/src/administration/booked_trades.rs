@@ -48,17 +48,14 @@ impl Transition<'_> {
         context: &mut BookingContext,
         trade: &Trade,
         location: ResultLocation,
-        epoch: Epoch,
+        restore_epoch: Epoch,
         replacement: Option<&Trade>,
     ) -> ActionResult {
         let indexes = self.check_terms(trade)?;
         let transaction_location = self.get_transaction_location();
         let height = transaction_location.height();
         require((Height(1)..height).contains(&location.height()), Outcome::InvalidTrade)?;
-        require(
-            self.chain.find_block_epoch(location.height()) == Some(epoch),
-            Outcome::InvalidTrade,
-        )?;
+        require(restore_epoch == self.chain.get_restore_epoch(), Outcome::InvalidTrade)?;
         let record_key = get_cancellation_key(location);
         require(self.records.find_entry(record_key).is_none(), Outcome::AlreadyCancelled)?;
         let replacement = replacement

@@ -118,8 +118,8 @@ impl Transition<'_> {
             AdminAction::ReversePayment { participant, direction, amount, ref reference } => {
                 self.reverse_payment(PaymentTerms { participant, direction, amount }, reference)?;
             }
-            AdminAction::CancelTrade { ref trade, location, epoch, ref replacement } => {
-                self.cancel_trade(context, trade, location, epoch, replacement.as_deref())?;
+            AdminAction::CancelTrade { ref trade, location, restore_epoch, ref replacement } => {
+                self.cancel_trade(context, trade, location, restore_epoch, replacement.as_deref())?;
             }
             AdminAction::OpenHouseAccount { participant, public_key, credit_limit } => {
                 self.open_house_account(participant, public_key, credit_limit)?;

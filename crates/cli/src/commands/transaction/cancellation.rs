@@ -35,7 +35,7 @@ pub struct CancellationArgs {
 
 impl CancellationArgs {
     pub fn into_action(self, chain: &Arc<Chain>) -> Result<AdminAction> {
-        let (trade, location, epoch) = read_settlement(chain, &self.receipt)?;
+        let (trade, location, restore_epoch) = read_settlement(chain, &self.receipt)?;
         let replacement = self.replacement_id.map(|trade_id| Trade {
             trade_id,
             buyer: self.buyer.unwrap_or(trade.buyer),
@@ -49,19 +49,21 @@ impl CancellationArgs {
         Ok(AdminAction::CancelTrade {
             trade: trade.into(),
             location,
-            epoch,
+            restore_epoch,
             replacement: replacement.map(Box::new),
         })
     }
 }
 
+/// Also returns the epoch of the latest restore under which the receipt has verified.
 fn read_settlement(chain: &Arc<Chain>, path: &Path) -> Result<(Trade, ResultLocation, Epoch)> {
-    let verified = ReceiptVerifier::new(chain.clone())?.verify_file(path);
+    let verifier = ReceiptVerifier::new(chain.clone())?;
+    let verified = verifier.verify_file(path);
     match verified.with_context(|| format!("cannot use {}", path.display()))? {
         VerifiedReceipt::Trade(receipt) if receipt.result == Outcome::Settled => {
             let location =
                 ResultLocation { height: receipt.height, leaf_index: receipt.leaf_index };
-            Ok((receipt.trade, location, receipt.finality_proof.header().epoch))
+            Ok((receipt.trade, location, verifier.get_chain().get_restore_epoch()))
         }
         _ => bail!("{} is not the receipt of a settled trade", path.display()),
     }
@@ -73,12 +75,15 @@ pub fn check_receipts(
     action: &AdminAction,
     receipts: &[PathBuf],
 ) -> Result<()> {
-    let AdminAction::CancelTrade { trade, location, epoch, .. } = action else { return Ok(()) };
+    let AdminAction::CancelTrade { trade, location, restore_epoch, .. } = action else {
+        return Ok(());
+    };
     let settlements =
         receipts.iter().map(|path| read_settlement(chain, path)).collect::<Result<Vec<_>>>()?;
     ensure!(
-        settlements.contains(&(Trade::clone(trade), *location, *epoch)),
-        "it cancels trade {}, and no --receipt proves that these terms settled at this location",
+        settlements.contains(&(Trade::clone(trade), *location, *restore_epoch)),
+        "it cancels trade {}, and no --receipt proves that these terms settled at this location, under \
+         the restore with epoch {restore_epoch}. After a restore, run `trust import` and propose it again",
         trade.to_identity()
     );
     Ok(())

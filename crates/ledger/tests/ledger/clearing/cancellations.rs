@@ -119,7 +119,7 @@ fn refused_replacement_leaves_the_original_settled() {
 }
 
 #[test]
-fn cancellation_of_a_block_that_a_restore_has_abandoned_is_refused() {
+fn cancellation_that_was_signed_before_a_restore_is_refused() {
     let mut harness = create_harness(500 * UNIT);
     let [kept, trade] = [1_000, 2_000].map(|price| harness.create_priced_trade(0, 1, 1_000, price));
     let kept = Trade { trade_id: "kept".parse().unwrap(), ..kept };
@@ -129,16 +129,20 @@ fn cancellation_of_a_block_that_a_restore_has_abandoned_is_refused() {
         ledger.set_chain(harness.fixture.chain.clone());
     }
     let location = settle_trade(&mut harness, &trade);
-    // It names epoch 0, as the receipt of an abandoned block at that height does.
-    assert_eq!(harness.apply_action(cancel_trade(&trade, location, None)), InvalidTrade);
+    // After a fork, even a height that the restore keeps may hold another block.
+    let settlements = [(trade, location), (kept, kept_location)];
+    for (trade, location) in &settlements {
+        assert_eq!(harness.apply_action(cancel_trade(trade, *location, None)), InvalidTrade);
+    }
     assert_eq!(harness.get_balance(0), -30 * UNIT);
-    let action = AdminAction::CancelTrade {
-        trade: trade.into(),
-        location,
-        epoch: Epoch(9),
-        replacement: None,
-    };
-    assert_eq!(harness.apply_action(action), Applied);
-    assert_eq!(harness.apply_action(cancel_trade(&kept, kept_location, None)), Applied);
+    for (trade, location) in settlements {
+        let action = AdminAction::CancelTrade {
+            trade: trade.into(),
+            location,
+            restore_epoch: Epoch(9),
+            replacement: None,
+        };
+        assert_eq!(harness.apply_action(action), Applied);
+    }
     assert_eq!(harness.get_balance(0), 0);
 }

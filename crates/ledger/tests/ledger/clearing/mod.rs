@@ -66,7 +66,12 @@ fn cancel_trade(
     replacement: Option<&Trade>,
 ) -> AdminAction {
     let replacement = replacement.cloned().map(Box::new);
-    AdminAction::CancelTrade { trade: trade.clone().into(), location, epoch: Epoch(0), replacement }
+    AdminAction::CancelTrade {
+        trade: trade.clone().into(),
+        location,
+        restore_epoch: Epoch(0),
+        replacement,
+    }
 }
 
 fn suspend_utility(utility: u16) -> AdminAction {
