@@ -53,7 +53,7 @@ impl SyncedBlock {
     pub fn decode(&self, held_block: Option<Arc<Block>>) -> io::Result<FinalizedBlock> {
         let block = held_block.map_or_else(|| self.unpack_block(), Ok)?;
         let results = borsh::from_slice(&self.encoded_results)?;
-        Ok(FinalizedBlock { block, results, proof: self.proof.clone() })
+        FinalizedBlock { block, results, proof: self.proof.clone() }.check_outcome_count()
     }
 }
 

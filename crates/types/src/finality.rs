@@ -143,13 +143,19 @@ pub struct FinalizedBlock {
 impl BorshDeserialize for FinalizedBlock {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (block, results, proof) = BorshDeserialize::deserialize_reader(reader)?;
-        let finalized = Self { block, results, proof };
-        let count = finalized.results.outcomes.len();
-        let limit: usize = finalized.block.batches().iter().map(|batch| batch.trade_count()).sum();
+        Self { block, results, proof }.check_outcome_count()
+    }
+}
+
+impl FinalizedBlock {
+    /// Refuses decoded results with more outcomes than the block has confirmations.
+    pub fn check_outcome_count(self) -> io::Result<Self> {
+        let count = self.results.outcomes.len();
+        let limit: usize = self.block.batches().iter().map(|batch| batch.trade_count()).sum();
         if count > limit {
             let message = format!("outcomes has {count} entries for {limit} confirmations");
             return Err(io::Error::other(message));
         }
-        Ok(finalized)
+        Ok(self)
     }
 }

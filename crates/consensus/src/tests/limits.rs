@@ -203,14 +203,16 @@ fn outcomes_without_confirmations_do_not_inflate_a_decoded_frame() {
         let results = Arc::new(FIXTURE.create_results(vec![Outcome::Settled; outcome_count]));
         let finalized = FinalizedBlock { block: block.clone(), results, proof: proof.clone() };
         let frame = encode(&Message::FinalizedBlocks(pack_blocks(&vec![finalized; block_count])));
-        let decode = || {
-            let Ok(Message::FinalizedBlocks(blocks)) = borsh::from_slice(&frame) else {
-                panic!("the frame does not decode")
-            };
-            blocks.iter().for_each(|synced| drop(synced.decode(None)));
+        let parse_frame = || match borsh::from_slice(&frame) {
+            Ok(Message::FinalizedBlocks(blocks)) => blocks,
+            _ => panic!("the frame does not decode"),
         };
-        let peak_bytes = allocation_counter::measure(decode).bytes_max;
+        let peak_bytes = allocation_counter::measure(|| drop(parse_frame())).bytes_max;
         assert!(peak_bytes < 2 * frame.len() as u64, "{} bytes took {peak_bytes}", frame.len());
+        let blocks = parse_frame();
+        let decode_blocks = || drop(Vec::from_iter(blocks.iter().map(|b| b.decode(None))));
+        let peak_bytes = allocation_counter::measure(decode_blocks).bytes_max;
+        assert!(peak_bytes < frame.len() as u64, "{} bytes took {peak_bytes}", frame.len());
     }
 }
 
