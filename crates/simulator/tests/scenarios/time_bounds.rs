@@ -159,13 +159,32 @@ fn gap_stays_under_5_s_with_nine_mute_leaders_and_a_bare_quorum_that_replays_in_
     Ok(())
 }
 
-#[test]
-fn seven_producers_that_take_450_ms_keep_their_slots_at_full_load_and_the_greatest_delay() {
+/// `Fault::Slow` delays a block and not its draft. Without drafts, no replay overlaps that delay.
+fn drop_drafts(cluster: &mut Cluster) {
+    cluster.set_interceptor(|Envelope { message, .. }| match message {
+        Message::Data(DataMessage::Draft(_)) => None,
+        _ => Some(Duration::ZERO),
+    });
+}
+
+fn check_seven_slow_producers(prepare_cluster: fn(&mut Cluster)) {
     let link = LinkQuality::with_delay_ms(50, 50);
     let config = ClusterConfig { link, load: FULL_LOAD, ..create_config(4) };
     let mut cluster = Cluster::new(config.with_fault((0..7).map(producer), SLOW_BLOCKS));
+    prepare_cluster(&mut cluster);
     cluster.run_for_ms(120_000).unwrap();
     assert_slots_filled(&cluster, &[]);
+}
+
+#[test]
+fn seven_producers_that_take_450_ms_keep_their_slots_at_full_load_and_the_greatest_delay() {
+    check_seven_slow_producers(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "missed slots")]
+fn seven_producers_that_take_450_ms_keep_their_slots_without_drafts() {
+    check_seven_slow_producers(drop_drafts);
 }
 
 /// Such small blocks have a draft only for the next primary.
@@ -431,14 +450,25 @@ fn no_slot_of_100_ms_is_skipped_when_a_primary_is_mute() {
 }
 
 /// Each block is just in time, so no backup is asked.
-#[test]
-fn no_slot_is_skipped_when_six_producers_take_630_ms() {
+fn check_six_late_producers(prepare_cluster: fn(&mut Cluster)) {
     let fault = Fault::Slow(Duration::from_millis(630));
     let mut cluster =
         start_cluster(create_config(4).with_fault((0..6).map(producer), fault)).unwrap();
+    prepare_cluster(&mut cluster);
     let first_index = cluster.final_blocks().len();
     cluster.run_for_ms(20_000).unwrap();
     assert_no_skipped_slot(&cluster.final_blocks()[first_index..]);
+}
+
+#[test]
+fn no_slot_is_skipped_when_six_producers_take_630_ms() {
+    check_six_late_producers(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "skipped slots")]
+fn no_slot_is_skipped_when_six_producers_take_630_ms_without_drafts() {
+    check_six_late_producers(drop_drafts);
 }
 
 /// `leader-1` starts its term before it has the latest blocks, so it cannot replay and name a backup's block.
