@@ -264,6 +264,8 @@ fn nodes_answer_reads_in_a_stall_that_starts_with_an_epoch() -> TestResult {
     (0..2).for_each(|index| cluster.kill_process(validator(index)));
     cluster.run_for_ms(8_000)?;
     assert_eq!(cluster.get_current_epoch().epoch(), Epoch(1));
+    let last_header = cluster.final_blocks().last().unwrap().block.header();
+    assert_eq!(last_header.epoch, Epoch(0), "the stall must precede the first block of epoch 1");
     for node in list_nodes(0..3, 0..7, 2..6) {
         assert_eq!(get_status(&cluster, node).state, NodeState::Stalled, "{node}");
     }
