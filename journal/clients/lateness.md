@@ -26,10 +26,15 @@ Four validators, five producers and 12,000 trades/s used about 80% of 8 shared v
 
 | Clients | Requests with batches per second, at the peak | Outcome |
 |---|---|---|
-| With the first five changes | 11,100 and 13,200 | p99 reached 29 s and 17 s, and the backlog drained only as the load ended |
+| Without the pause after refusals and the skipped flushes | 11,100 and 13,200 | p99 reached 29 s and 17 s, and the backlog drained only as the load ended |
 | With all | 3,900 | p99 reached 6.8 s, and was below 1 s from 6 s after the pause |
 
 The second of the first two runs and the last one had the same nodes. The changes were not measured one by one.
+
+On 32 idle vCPU, 31 validators carried 40,000 trades/s among 2,000 members over TLS, and 16 of them paused for 4 s. In the 4 s that began 15 s after the pause, p99 was 1,002 ms, and every trade
+settled. That is one run of `3bef2ef6`, with the later work on the nodes. Without the pause after refusals and the skipped flushes, 81% of the trades of a similar run had no result.
+
+    hinterland-scenarios measure --network loopback --validators 31 --participants 2000 --event 5:pause:validator-0..15 --event 9:resume:validator-0..15 -- --rate 40000 --duration-s 28 --warm-up-s 24
 
 ## Failover
 

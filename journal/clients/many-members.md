@@ -79,10 +79,23 @@ Reusing a reading of the CPU clock between consecutive polls, and not zeroing th
   A slow first probe is now repeated within seconds.
 - The first filter for round trips could exceed the acknowledgement time, and the lead time then underflowed and panicked. Only runs with hundreds of members over TLS showed it.
 
+## Result
+
+Each row is one run of `157feb87` on the quiet machine, with TLS and 2,000 members. Runs at 3,000 trades/s lasted 12 s, and the others 16 s.
+
+    hinterland-scenarios measure --network NETWORK --validators N --participants 2000 -- --rate R --duration-s 16 --warm-up-s 6
+
+| Network, validators, trades/s | p99 (ms) | Cores of a validator | Cores in all |
+|---|---|---|---|
+| Loopback, 100, 3,000 | 679 | 0.143 | 18.4 |
+| Loopback, 4 with a core each and 2 archives, 40,000 | 720 | 0.446 | 11.9 |
+| Loopback, 100, 40,000 | 77% without a result | 0.233 | 30.6 |
+| `ordinary`, 16, 40,000 | 1,402 | 0.474 | 17.4 |
+
 ## What remains
 
-At 3,000 trades/s a validator took 156 ms/s on the quiet machine: 55 for signatures, 47 for the protocol and 33 for the replay. Twelve cores allow about 80, so that target is missed, by the
-validators' work per signer. The clients and the APIs together take 2.1 of the 20 cores.
-
-At 40,000 trades/s a validator took 499 ms/s, so 100 of them do not fit on 32 cores. Both figures precede the later work on the replay and the encoding. A request or a frame still costs about 130 µs
-in the API and 160 µs in the client, with a flat profile.
+- At 3,000 trades/s, twelve cores allow a validator about 80 ms/s. An earlier profile had 156: 55 for signatures, 47 for the protocol and 33 for the replay. The clients and the APIs took 2.1 cores.
+- At 40,000 trades/s, 110 nodes of 0.45 cores do not fit on 32.
+- Between sites, the single flush is suspect. On `ordinary` the mean wait from the schedule to the seal was 458 ms, against 315 ms on loopback, and the p99 is about one slot above what finality explains.
+  A batch that misses its slot holds a whole block's trades. All clients were in one region. The old flushes were not measured in that setup, so this may be a regression. A longer margin for distant primaries is the next thing to try.
+- A request or a frame still costs about 130 µs in the API and 160 µs in the client, with a flat profile.
