@@ -10,7 +10,7 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 |---|---|
 | A quorum of retired keys signs a block of another branch, which is a [limit of safety](../docs/promises.md#limits-of-safety) | `block_of_another_branch_does_not_verify…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
-| Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `isolated_producer_ends_no_term…` |
+| Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `isolated_producer_ends_no_term…` |
 | A delayed catch-up | `node_catches_up_within_10_s_although_seven_peers…` |
 | A rerun on a slow link | `a_deadline_waits_for_the_original_results…`, `refusals_are_looked_up_if_the_open_items…` |
 | Python's search on a slow link | `test_search_whose_uploads_time_out…` |
@@ -66,6 +66,7 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | After all producers restart, 2,000 members on eight cores need 10 s to return to a p99 of 1 s. One `bench` with that many needs over 16,000 descriptors | [One machine](clients/handshakes.md) |
 | The fixes for a lagging validator on 100 Mbit/s, and for 2,000 clients that start together, have not run on separate machines | [The run that showed both](measurements/where-the-time-goes.md) |
 | On links of 5 Mbit/s, an emptied validator fetches an answer up to four times. A snapshot with 180 million identities has 8.6 GB, so it cannot arrive in 25 s | [Simulator and computation](data-path/catch-up-under-load.md) |
+| On the `ordinary` network, 2,000 members at 40,000 trades/s had a p99 of 1.4 s with 16 validators. The single flush per block may miss slots between sites | [One run](clients/many-members.md) |
 | In an overload on one core, goodput is below the rate that the same validators sustain | [One machine](data-path/matching.md) |
 | After a release activates, trades wait 3 to 5 s beyond the gap | [Emulated network](protocol/releases.md) |
 
