@@ -6,4 +6,4 @@ The producers' check asked only about keys. A validator that started without a r
 
 The same tester found that the manual allowed a restore of a whole network with too few records. It now names the number, and `init` for the others.
 
-Test: `validator_without_a_safety_record_is_not_ready_for_a_change`.
+Test: `blocks_continue_until_the_added_validator_runs_with_a_safety_record_at_its_address`.

@@ -10,4 +10,4 @@ One that holds the block still ignores such a proof, because a quorum of retired
 
 **Cost.** Such a quorum can stop a node that is catching up. A resent change can get 503 while the producer enters the new epoch after the others.
 
-**Tests.** `node_of_an_abandoned_epoch_is_not_ready_for_a_change` and `node_that_lacks_the_start_of_its_epoch…` failed before the fix.
+**Tests.** `node_of_an_abandoned_epoch_is_not_ready_for_a_change` and `node_that_lacks_the_start_of_its_epoch…` failed before the fix. The first was removed with the key query, and readiness signatures have no test of that case.

@@ -41,4 +41,5 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
 ## Fixed since
 
 Seven producers of 450 ms were listed above as a case that no protocol of this design can meet, because each block needs its parent. It needs only the parent's draft.
+The fault `slow` does not delay drafts. If they are late or lost, that case and six producers of 630 ms fail as before, which the two tests that end in `without_drafts` show.
 That case, and a mute primary under a leader that is catching up, are [fixed](../protocol/slow-rotation.md).

@@ -22,10 +22,13 @@ Found by running an overload test on other seeds: on links of 10 Mbit/s, the ter
 
 By computation, each of seven producers then receives 7% of the chunks twice.
 
-## Still open
+## Unnumbered batches
 
 With the unnumbered batches of release 0.1.0, halved links missed the limit on shares or steady goodput on 4 of 12 seeds before these changes and on 3 after. The Zipf overload missed its p99 of 1.5 s
 by up to 7 ms on 1 and 2 seeds. Producers cannot order such batches within a slot, so their trades settle in bursts. [Five orders have been tried](../data-path/saturation.md#order-across-producers).
-`overloads_of_unnumbered_batches_have_the_same_limits_on_12_seeds` is expected to fail, and stops at the first of these misses.
+`overloads_of_unnumbered_batches_have_the_same_limits_on_12_seeds` was expected to fail, and stopped at the first of these misses.
 Admitting every unnumbered batch of the same slot as an overtaken one was also tried: 8 of 12 seeds then missed. The misses are bursts and no loss. On four seeds without that change,
 halved links settled 48 to 51% of the earlier rate, and the seed that failed had a best 4 s of 60%.
+
+With [pacing by matched identities](../data-path/matching.md), both scenarios kept the same limits on seeds 1 to 12 at `1436b55b`. Those 24 runs take over 15 CPU minutes, so CI runs the saturated
+streams on seeds 0 to 4 and the Zipf overload on seed 0.

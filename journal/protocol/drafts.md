@@ -46,6 +46,6 @@ with and without sending drafts. Times are in ms, and every run passed its check
 | Mean replay | 91, 74, 78 | 89, 79, 91 |
 
 The validators use 20 of the cores on average. A replay needs about 15 ms of CPU time, and takes 80 because 110 nodes start it together. With drafts, the nodes in the producer's region start during the build and
-take its cores, which doubles it. The expected gain was the 20 ms of the build, and that was a wrong guess for this machine. The aim of a p99 of 780 ms is missed by over 200 ms.
+take its cores, which doubles it. The expected gain was the 20 ms of the build, and that was a wrong guess for one shared machine. The aim of a p99 of 780 ms is missed by over 200 ms.
 
 Drafts stay for separate machines, where the build took 69 ms while the validators were idle. **That gain has not been measured.**
