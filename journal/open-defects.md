@@ -40,7 +40,7 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | Defect | Evidence |
 |---|---|
 | With 25 validators on six cores and `ordinary`, `producers-slow` and `load-step` are violated, and `validators-invalid` misses its latency target | [One run each](../docs/performance.md#fault-scenarios) |
-| CI skips the four `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bugs/checkers-excuse-time-promises.md), and the expected failures above |
+| CI skips the seven `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bugs/checkers-excuse-time-promises.md), and the expected failures above |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
 | With the client core in place of the model client, `backups_of_an_overdue_slot_omit_a_stream…` misses a slot, and `f_relays_that_forward_after_the_repair…` has a p99 of 1,501 ms. Neither is diagnosed | [Simulator](clients/client-core.md#the-simulator) |
 | The simulator has no declarations of lost blocks and no disk limit, and never combines pruning with a restore | [Reading](storage/history-state-machine.md) |
@@ -83,5 +83,4 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | The CPU time of a search is not charged to its member | Reading |
 | `submit` of 1,000,000 rows misses its aims of 6 s and 256 MiB. Pending rows still take about 1 kB each | [Busy machine](clients/large-files.md) |
 | Risk prices raise a validator's CPU time by 11.5% to 13%, against an aim of 10% | [Loopback](ledger/exposure.md) |
-| The gateway's retry of a replacement that executed just before a crash can undo another process's later replacement | Reading |
 | Each validator verifies every report of a restore, which takes 49 CPU seconds in all with 100 validators and grows with the square | [Loopback](protocol/watermark.md) |

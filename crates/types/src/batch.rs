@@ -45,7 +45,6 @@ impl BatchContent {
 
 /// What the signer of a batch does with each of its trades.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Intent {
     /// Confirms the terms, unless the signer's pending confirmation has other terms.
@@ -59,6 +58,21 @@ pub enum Intent {
     /// replacements, and so cannot undo a later one.
     Repeat(Slot),
 }
+
+/// It omits `Repeat`, because generated clients cannot decode a choice of strings and an object.
+#[cfg(feature = "openapi")]
+impl utoipa::PartialSchema for Intent {
+    fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+        utoipa::openapi::ObjectBuilder::new()
+            .schema_type(utoipa::openapi::Type::String)
+            .description(Some("What the signer of a batch does with each of its trades."))
+            .enum_values(Some(["confirm", "replace", "withdraw"]))
+            .into()
+    }
+}
+
+#[cfg(feature = "openapi")]
+impl utoipa::ToSchema for Intent {}
 
 impl Intent {
     pub fn is_confirm(&self) -> bool {
