@@ -22,18 +22,17 @@ pub struct PaymentFileOptions {
     /// Accepts a last row without a line ending, which otherwise may be truncated
     #[arg(long)]
     pub assume_complete: bool,
+    /// The chain's currency, which `books` prints. A file with a currency column needs it
+    #[arg(long, value_name = "CODE")]
+    pub currency: Option<String>,
 }
 
 /// Reads the columns `participant`, `direction`, `amount`, `reference` and optionally `cycle`.
 pub fn parse_payments(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec<PaymentRow>> {
     let table = Table::parse(bytes, COLUMNS, 4)?;
     let number_format = options.check_table(&table, 2)?;
-    let (_, [.., first_currency]) = &table.rows[0];
     let parse_row = |[participant, direction, amount, reference, cycle, currency]: &[String; 6]| {
-        ensure!(
-            currency.eq_ignore_ascii_case(first_currency),
-            "currency is {currency:?} here and {first_currency:?} in the first row, but a chain has one"
-        );
+        options.check_currency(currency)?;
         ensure!(
             !is_scientific_notation(reference),
             "reference {reference:?} is in scientific notation, so a spreadsheet may have rounded it"
@@ -108,9 +107,10 @@ pub fn write_unmatched_csv(
 
 /// Reads the columns `participant`, `amount` and optionally `cycle`. A debit is negative.
 pub fn parse_transfers(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec<TransferRow>> {
-    let table = Table::parse(bytes, ["participant", "amount", "cycle"], 2)?;
+    let table = Table::parse(bytes, ["participant", "amount", "cycle", "currency"], 2)?;
     let number_format = options.check_table(&table, 1)?;
-    let parse_row = |[participant, amount, cycle]: &[String; 3]| {
+    let parse_row = |[participant, amount, cycle, currency]: &[String; 4]| {
+        options.check_currency(currency)?;
         let row = TransferRow {
             participant: participant.parse().context("participant")?,
             amount: number_format.parse_number(amount).context("amount")?,
@@ -127,6 +127,20 @@ fn parse_cycle(text: &str) -> Result<Option<Name>> {
 }
 
 impl PaymentFileOptions {
+    /// A proposal is made offline, where the chain's currency is unknown.
+    fn check_currency(&self, text: &str) -> Result<()> {
+        match &self.currency {
+            _ if text.is_empty() => Ok(()),
+            Some(expected) if expected.eq_ignore_ascii_case(text) => Ok(()),
+            Some(expected) => {
+                bail!("currency is {text:?}, but the chain has {expected}; nothing is converted")
+            }
+            None => bail!(
+                "currency is {text:?}; pass --currency with the chain's, which `hinterland books` prints"
+            ),
+        }
+    }
+
     /// Refuses a table that is empty or may be truncated, and returns the format of its amounts.
     fn check_table<const N: usize>(
         &self,

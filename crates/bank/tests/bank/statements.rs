@@ -190,7 +190,7 @@ fn unmatched_entry_becomes_a_payment_once_it_names_a_participant() {
         "{table}"
     );
     let rows =
-        parse_payments(table.replace("\n,", "\nu,").as_bytes(), &Default::default()).unwrap();
+        parse_payments(table.replace("\n,", "\nu,").as_bytes(), &create_options("EUR")).unwrap();
     assert_eq!((rows[0].reference.as_str(), rows[0].amount), ("-B1", parse_amount("7")));
 }
 
@@ -199,11 +199,11 @@ fn unmatched_transactions_of_one_entry_get_distinct_references() {
     let parts = [5, 1, 5].map(|amount| format!("<Amt Ccy='EUR'>{amount}</Amt>"));
     let table =
         format_unmatched_csv(&wrap_entries(&create_entry("11", &parts))).replace("\n,", "\nu,");
-    let rows = parse_payments(table.as_bytes(), &Default::default()).unwrap();
+    let rows = parse_payments(table.as_bytes(), &create_options("EUR")).unwrap();
     let references = Vec::from_iter(rows.iter().map(|row| row.reference.as_str()));
     assert_eq!(references, ["B1/5.00-1", "B1/1.00-1", "B1/5.00-2"]);
     let repeated = table.replace("B1/5.00-2", "b1/5.00-1");
-    let error = parse_payments(repeated.as_bytes(), &Default::default()).unwrap_err();
+    let error = parse_payments(repeated.as_bytes(), &create_options("EUR")).unwrap_err();
     assert!(error.to_string().starts_with("rows 2 and 4 have the reference"), "{error}");
 }
 
@@ -234,4 +234,23 @@ fn rows_are_split_at_both_limits_of_an_action() {
         let row_count: usize = actions.iter().map(|action| action.get_payment_rows().len()).sum();
         assert_eq!((actions.len(), row_count), (expected_count, 2_500));
     }
+}
+
+fn create_options(currency: &str) -> PaymentFileOptions {
+    PaymentFileOptions { currency: Some(currency.into()), ..Default::default() }
+}
+
+#[test]
+fn rows_in_another_currency_than_the_chain_s_are_refused() {
+    let payments = b"participant,direction,amount,reference,currency\nu,from,7.00,B1,USD\n";
+    let transfers = b"participant,amount,currency\nu,7.00,USD\nv,-7.00,usd\n";
+    for options in [create_options("EUR"), PaymentFileOptions::default()] {
+        let results =
+            [parse_payments(payments, &options).err(), parse_transfers(transfers, &options).err()];
+        for error in results {
+            assert!(format!("{:#}", error.unwrap()).contains("currency is \"USD\""));
+        }
+    }
+    assert_eq!(parse_payments(payments, &create_options("USD")).unwrap().len(), 1);
+    assert_eq!(parse_transfers(transfers, &create_options("USD")).unwrap().len(), 2);
 }
