@@ -22,7 +22,7 @@ use crate::process::{
 /// How long a node may take to load its data directory.
 const LOAD_TIMEOUT: Duration = Duration::from_mins(10);
 /// A node whose API does not respond within this time is paused, and not loading.
-const API_TIMEOUT: Duration = Duration::from_secs(1);
+const API_TIMEOUT: Duration = Duration::from_secs(5);
 /// A validator's wait for epoch proofs and its recovery, which precede its first vote, in network delays.
 const STARTUP_DELAY_COUNT: u32 = 15;
 

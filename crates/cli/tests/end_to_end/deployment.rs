@@ -366,13 +366,17 @@ fn repeated_host_start_waits_for_a_node_that_is_still_loading() {
     let mut first_start = workspace.create_command(START_VALIDATOR).spawn().unwrap();
     wait_for_value("the API", || has_logged("limiting the API").then_some(()));
     first_start.kill().and_then(|()| first_start.wait()).unwrap();
+    let may_load = std::sync::atomic::AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| {
             thread::sleep(Duration::from_secs(14));
             workspace.run_command("host stop --dir out/hosts/b validator-2", 0);
+            may_load.store(true, std::sync::atomic::Ordering::SeqCst);
             fs::write(&fifo, "").unwrap();
         });
         workspace.run_command(START_VALIDATOR, 0);
-        assert!(has_logged("restored the ledger"));
+        assert!(may_load.load(std::sync::atomic::Ordering::SeqCst));
+        // Another thread of the node writes the log.
+        wait_for_value("the ledger", || has_logged("restored the ledger").then_some(()));
     });
 }
