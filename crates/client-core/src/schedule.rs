@@ -21,6 +21,9 @@ use crate::router::{Router, SMALL_BATCH_CONFIRMATIONS, Target};
 const RESEND_MARGIN: Duration = Duration::from_millis(12);
 /// Long enough for the nodes to verify the middle batches before the block arrives.
 const MIDDLE_MARGIN: Duration = Duration::from_millis(20);
+/// Between sites, an only flush leaves time for a retransmission, because a late one delays all of a
+/// member's trades by a block (`journal/measurements/separate-machines.md`).
+const DISTANT_MARGIN: Duration = Duration::from_millis(110);
 /// With a shorter block interval a missed slot costs less than the signatures of further batches.
 const MIN_SPLIT_INTERVAL: Duration = Duration::from_millis(200);
 /// Between sites, a flush leaves a random fraction of the spare time for queues and retransmissions.
@@ -188,7 +191,8 @@ impl Schedule {
         let draw_offset = |spread| self.random.random_range(Duration::ZERO..spread);
         let offset = spread.map(draw_offset).unwrap_or_default();
         if self.flushes_once(router) {
-            return MIDDLE_MARGIN + offset;
+            let margin = if router.has_distant_producer() { DISTANT_MARGIN } else { MIDDLE_MARGIN };
+            return margin.min(self.chain.parameters().block_interval() / 4) + offset;
         }
         let spread_early = early + offset * EARLY_SPREAD_FACTOR;
         let fixed = [spread_early, early, middle]

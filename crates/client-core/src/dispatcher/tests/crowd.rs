@@ -51,6 +51,15 @@ fn quiet_member_of_a_busy_network_flushes_once_per_block_at_a_random_time() {
 }
 
 #[test]
+fn only_flush_leaves_time_for_a_retransmission_between_sites() {
+    let mut harness = create_harness();
+    harness.set_near_producers(&[0, 4]);
+    let sent = run_slots(&mut harness, 40_000, 25, false);
+    assert!(sent.iter().filter(|batch| batch.0 < 110).count() <= 1, "batches {sent:?}");
+    assert!((SLOT_COUNT..=SLOT_COUNT + 1).contains(&(sent.len() as u64)), "batches {sent:?}");
+}
+
+#[test]
 fn active_member_of_a_busy_network_flushes_every_48_trades() {
     let sent = run_slots(&mut create_harness(), 40_000, 200, false);
     assert!(sent.iter().all(|batch| batch.1 <= 48), "batches {sent:?}");
