@@ -53,7 +53,6 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | 130,000 trades/s on the `ordinary` network caused a term change in one run | [Simulator and emulated network](data-path/saturation.md#what-remains) |
 | With packet loss, a backup takes 1 of 1,860 slots from a live producer | [Simulator](bugs/retransmission-costs-slot-or-attempt.md) |
 | A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](data-path/bursts.md#on-an-idle-machine) |
-| With one-core validators at 30,000 trades/s, the loss of 33 raises p99 to 3.2 s, and a region that was cut off takes over 30 s to catch up | [Separate machines](data-path/one-core-validators.md#faults) |
 | Offered 325,000 trades/s, 32 validators settle 42,000/s and change the term. At 130,000, small signers have a p99 of 2.0 s | [Emulated network](../docs/performance.md#latency-and-throughput) |
 | Offered 65,000 trades/s, one-core validators settle 23,000/s, and 3% of the trades get `quota_exceeded` | [Separate machines](data-path/one-core-validators.md#overload) |
 | With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](data-path/thousand-validators.md#one-validator-per-machine) |
@@ -64,9 +63,8 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
 | With 22 validators on one core at 5,000 trades/s, the first node is active 26 to over 40 s after a pause of 12 s, against 9 to 28 s in `d178784`. The [loss of its sessions](data-path/dead-lanes.md) is the likely cause | Runs by a tester (a model) |
 | After all producers restart, 2,000 members on eight cores need 10 s to return to a p99 of 1 s. One `bench` with that many needs over 16,000 descriptors | [One machine](clients/handshakes.md) |
-| The fixes for a lagging validator on 100 Mbit/s, and for 2,000 clients that start together, have not run on separate machines | [The run that showed both](measurements/where-the-time-goes.md) |
+| After 33 two-core validators are killed at 40,000 trades/s, p99 stays between 1.1 and 2.9 s. At 100,000 trades/s a validator needs over 512 MiB | [Separate machines](measurements/separate-machines.md) |
 | On links of 5 Mbit/s, an emptied validator fetches an answer up to four times. A snapshot with 180 million identities has 8.6 GB, so it cannot arrive in 25 s | [Simulator and computation](data-path/catch-up-under-load.md) |
-| On the `ordinary` network, 2,000 members at 40,000 trades/s had a p99 of 1.4 s with 16 validators. The single flush per block may miss slots between sites | [One run](clients/many-members.md) |
 | In an overload on one core, goodput is below the rate that the same validators sustain | [One machine](data-path/matching.md) |
 | After a release activates, trades wait 3 to 5 s beyond the gap | [Emulated network](protocol/releases.md) |
 

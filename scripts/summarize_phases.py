@@ -75,7 +75,7 @@ def format_cores(measurements: list[dict[str, float]]) -> str:
 
 def main() -> None:
     genesis = json.loads(Path(sys.argv[1]).read_text())
-    genesis_s = datetime.fromisoformat(genesis["genesis_time"]).timestamp()
+    genesis_s = genesis["genesis_time_ms"] / 1e3
     interval_s = genesis["parameters"]["block_interval_ms"] / 1e3
     validators = [Validator(*paths) for paths in zip(sys.argv[2::2], sys.argv[3::2], strict=True)]
     first_s = max(validator.sample_times[0] for validator in validators)
