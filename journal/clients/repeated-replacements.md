@@ -34,5 +34,5 @@ replacement, and the command relabels only the rows that were pending.
 ## A plain confirmation has no order
 
 With the final design, a `submit --replace` that waits for quota still replaces the terms that a later plain `submit` has made pending, as a tester (a model) showed. The first design did not.
-We left it, and the manual says so. Both commands run at that time, each answer was true, and a delayed batch of the first has the same effect without any quota. To order a confirmation, the ledger
+It is a known issue. Both commands run at that time, each answer was true, and a delayed batch of the first has the same effect without any quota. To order a confirmation, the ledger
 would have to store its `expiry_slot` on the path of every trade, and the retries of confirmations would need the intent `repeat` too.
