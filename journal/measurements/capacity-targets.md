@@ -41,7 +41,7 @@ The p99 of `base-rate` is 3 ms higher, in all three pairs. The mean `receipt` st
 - **`one-core-paused` does not recover.** The p99 per second rose from 12 s at the pause to 22 s, and 92,630 trades were refused. Its 240,000/s exceed the [about 220,000/s](../data-path/matching.md#full-size)
   that this processor sustains, so the run does not test recovery. `d178784` passed it on the faster processor, with ids that compress better.
 - **`members-base-rate` fills its 12 cores,** and two of three runs made fallback attempts. Every trade still got its result.
-- **`members-burst` has a p99 of 10 to 21 s.** In the seconds before the burst, the same 31 validators carried 40,000/s at a p99 of 0.8 to 1.0 s. The two runs with kills inherit that overload.
+- **`members-burst` has a p99 of 10 to 21 s.** In the five seconds before the burst, the same 31 validators carried 40,000/s at a p99 per second of 0.8 to 1.9 s. The two runs with kills inherit that overload.
 - **A new network starts slowly under load.** In `members-one-core`, the first second has a p99 of 1.5 to 1.7 s, and at 200,000/s of 2.3 to 2.6 s. The warm-up excludes it. The third run of `members-one-core`
   has 716 ms and the second exactly the limit of 750, so that target has no margin.
 
