@@ -120,6 +120,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Targets for an ordinary network](measurements/targets.md)
 - [The figures of release 0.1.0](measurements/baseline-0.1.0.md)
 - [The first baseline](measurements/baseline-first.md)
+- [The capacity targets on one machine](measurements/capacity-targets.md)
+- [The capacity work on separate machines](measurements/separate-machines.md)
 
 ## Findings of tests and reviews
 
