@@ -34,7 +34,7 @@ The p99 of `base-rate` is 3 ms higher, in all three pairs. The mean `receipt` st
 ## The worse runs
 
 - **`six-cores` has a p99 of 708 to 744 ms, against a limit of 570.** The earlier 547 ms is from a devnet that used under six cores on average, but could spread over 32. The benchmark confines it to six,
-  and the votes then take 125 to 133 ms. `1494c6d` was not run, so **a regression is not excluded**.
+  and the votes then take 125 to 133 ms. `1494c6d` had 5,345, 1,164 and 1,788 ms in three later runs on another instance of that machine, so this is no regression.
 - **`short-blocks` has 360 ms against 340,** in one run. Earlier builds had 324 to 337 ms on other machines. It was not compared either.
 - **A long overload still causes `quota_exceeded`.** `one-core-overload` has none, but it ends after 21 s. `one-core` offers 400,000/s and drains for 30 s more. Of its 8 million trades, 936,540 were refused and 2,041,972 had
   no result. So at most 100,000/s settled over the whole run, which is half of the goodput in the short overload. This is one run, and the cause is not measured.
@@ -49,7 +49,7 @@ In each group of two or three runs that filled the machine, the vCPU waited 10 t
 
 ## Next bottlenecks
 
-1. Run `six-cores`, `short-blocks` and `one-core-paused` alternately with `1494c6d`, the last also at a rate that the processor sustains.
+1. Run `short-blocks` and `one-core-paused` alternately with `1494c6d`, the last also at a rate that the processor sustains.
 2. Find out why goodput halves and the pending confirmations reach the quota in an overload of 50 s. The ledger then refuses trades that both parties have confirmed.
 3. With 2,000 members, a validator needs 0.45 to 0.50 cores at 40,000/s, which is 12 µs per trade. With 40 members and 200,000/s it needs 4.1 µs. The [work per signer](../clients/many-members.md#what-remains) keeps 100 validators from fitting on one machine.
 4. Of those 4.1 µs, the protocol thread takes 2.1, the executor 1.0 and the verifier 0.4, as profiled on `3bef2ef`. 400,000/s allow 2.5 in all.
