@@ -1,15 +1,15 @@
 # Open defects
 
-A fix removes its row. [Security](../docs/security.md) has the limits of the threat model, and [scaling](../docs/scaling.md) the missed speed targets.
+A fix removes its row. [Security](../docs/concepts/security.md) has the limits of the threat model, and [scaling](../docs/reference/scaling.md) the missed speed targets.
 
 ## Broken promises
 
-The [known issues](../docs/known-issues.md) have the trigger of each, and how to avoid it. Each test runs, and is expected to fail.
+The [known issues](../docs/reference/known-issues.md) have the trigger of each, and how to avoid it. Each test runs, and is expected to fail.
 
 | Defect | Test |
 |---|---|
-| A quorum of retired keys signs a block of another branch, which is a [limit of safety](../docs/promises.md#limits-of-safety) | `block_of_another_branch_does_not_verify…` |
-| Gaps, missed slots and waiting trades | See [limits of P5](../docs/promises.md#limits-of-p5) |
+| A quorum of retired keys signs a block of another branch, which is a [limit of safety](../docs/concepts/promises.md#limits-of-safety) | `block_of_another_branch_does_not_verify…` |
+| Gaps, missed slots and waiting trades | See [limits of P5](../docs/concepts/promises.md#limits-of-p5) |
 | Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `isolated_producer_ends_no_term…` |
 | A delayed catch-up | `node_catches_up_within_10_s_although_seven_peers…` |
 | A rerun on a slow link | `a_deadline_waits_for_the_original_results…`, `refusals_are_looked_up_if_the_open_items…` |
@@ -39,7 +39,7 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 
 | Defect | Evidence |
 |---|---|
-| With 25 validators on six cores and `ordinary`, `producers-slow` and `load-step` are violated, and `validators-invalid` misses its latency target | [One run each](../docs/performance.md#fault-scenarios) |
+| With 25 validators on six cores and `ordinary`, `producers-slow` and `load-step` are violated, and `validators-invalid` misses its latency target | [One run each](../docs/reference/performance.md#fault-scenarios) |
 | CI skips the seven `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bugs/checkers-excuse-time-promises.md), and the expected failures above |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
 | With the client core in place of the model client, `backups_of_an_overdue_slot_omit_a_stream…` misses a slot, and `f_relays_that_forward_after_the_repair…` has a p99 of 1,501 ms. Neither is diagnosed | [Simulator](clients/client-core.md#the-simulator) |
@@ -53,7 +53,7 @@ The [known issues](../docs/known-issues.md) have the trigger of each, and how to
 | 130,000 trades/s on the `ordinary` network caused a term change in one run | [Simulator and emulated network](data-path/saturation.md#what-remains) |
 | With packet loss, a backup takes 1 of 1,860 slots from a live producer | [Simulator](bugs/retransmission-costs-slot-or-attempt.md) |
 | A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](data-path/bursts.md#on-an-idle-machine) |
-| Offered 325,000 trades/s, 32 validators settle 42,000/s and change the term. At 130,000, small signers have a p99 of 2.0 s | [Emulated network](../docs/performance.md#latency-and-throughput) |
+| Offered 325,000 trades/s, 32 validators settle 42,000/s and change the term. At 130,000, small signers have a p99 of 2.0 s | [Emulated network](../docs/reference/performance.md#latency-and-throughput) |
 | Offered 65,000 trades/s, one-core validators settle 23,000/s, and 3% of the trades get `quota_exceeded` | [Separate machines](data-path/one-core-validators.md#overload) |
 | With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](data-path/thousand-validators.md#one-validator-per-machine) |
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](data-path/slow-relays.md#a-confounder) |

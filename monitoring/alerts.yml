@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect the job "hinterland" to scrape the nodes of one chain, with the
-# labels "node" and "role". docs/monitoring.md has the scrape configuration and the runbook.
+# labels "node" and "role". docs/reference/monitoring.md has the scrape configuration and the runbook.
 groups:
   - name: hinterland-diagnosis
     interval: 1s
@@ -23,28 +23,28 @@ groups:
             The chain is stalled, because these validators are unavailable:
             {{ range query "hinterland:problem_node{kind='quorum_lost'}" | sortByLabel "subject" }}
             {{- .Labels.subject }} {{ end }}
-          runbook: docs/monitoring.md#quorumlost
+          runbook: docs/reference/monitoring.md#quorumlost
 
       - alert: NoProducer
         expr: hinterland:problem{kind="no_producer"}
         labels: {severity: page}
         annotations:
           summary: "The chain is stalled, because no producer is available"
-          runbook: docs/monitoring.md#noproducer
+          runbook: docs/reference/monitoring.md#noproducer
 
       - alert: GenesisInFuture
         expr: hinterland:problem{kind="genesis_in_future"}
         labels: {severity: ticket}
         annotations:
           summary: "The chain has not started, because its genesis time is in the future"
-          runbook: docs/monitoring.md#genesisinfuture
+          runbook: docs/reference/monitoring.md#genesisinfuture
 
       - alert: ClockBehindChain
         expr: hinterland:problem{kind="clock_behind_chain"}
         labels: {severity: page}
         annotations:
           summary: "The chain is stalled, because the clocks are behind its latest block"
-          runbook: docs/monitoring.md#clockbehindchain
+          runbook: docs/reference/monitoring.md#clockbehindchain
 
       - alert: ChainStalled
         # The second condition needs no diagnosis. Its offset skips the first scrapes.
@@ -54,7 +54,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No block becomes final
-          runbook: docs/monitoring.md#chainstalled
+          runbook: docs/reference/monitoring.md#chainstalled
 
       - alert: NoQuorumMargin
         expr: hinterland:problem{kind="no_quorum_margin"}
@@ -65,35 +65,35 @@ groups:
             One more failed validator stalls the chain. These are unavailable:
             {{ range query "hinterland:problem_node{kind='no_quorum_margin'}" | sortByLabel "subject" }}
             {{- .Labels.subject }} {{ end }}
-          runbook: docs/monitoring.md#noquorummargin
+          runbook: docs/reference/monitoring.md#noquorummargin
 
       - alert: DuplicateKey
         expr: hinterland:problem_node{kind="duplicate_key"}
         labels: {severity: page}
         annotations:
           summary: "Two processes run with the keys of {{ $labels.subject }}"
-          runbook: docs/monitoring.md#duplicatekey
+          runbook: docs/reference/monitoring.md#duplicatekey
 
       - alert: ClockSkew
         expr: hinterland:problem_node{kind="clock_skew"}
         labels: {severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.subject }} is over 100 ms from the validators' median"
-          runbook: docs/monitoring.md#clockskew
+          runbook: docs/reference/monitoring.md#clockskew
 
       - alert: StorageBlocked
         expr: hinterland:problem_node{kind="storage_blocked"}
         labels: {severity: ticket}
         annotations:
           summary: "A write to the disk of {{ $labels.subject }} does not return"
-          runbook: docs/monitoring.md#storageblocked
+          runbook: docs/reference/monitoring.md#storageblocked
 
       - alert: WatermarkOutdated
         expr: hinterland:problem_node{kind="watermark_outdated"}
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.subject }} cannot write its epoch_floor_file"
-          runbook: docs/monitoring.md#watermarkoutdated
+          runbook: docs/reference/monitoring.md#watermarkoutdated
 
       - alert: CertificateExpired
         # Prometheus cannot scrape such a node, so the others report it.
@@ -101,7 +101,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The API certificate of {{ $labels.subject }} has expired"
-          runbook: docs/monitoring.md#certificateexpired
+          runbook: docs/reference/monitoring.md#certificateexpired
 
   - name: hinterland
     rules:
@@ -111,7 +111,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No node answers Prometheus
-          runbook: docs/monitoring.md#nonodescraped
+          runbook: docs/reference/monitoring.md#nonodescraped
 
       - alert: QuorumAtRisk
         expr: |
@@ -121,14 +121,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the validators are not active"
-          runbook: docs/monitoring.md#quorumatrisk
+          runbook: docs/reference/monitoring.md#quorumatrisk
 
       - alert: MisbehaviourProven
         expr: sum(increase(hinterland_evidence_total[1h])) > 0
         labels: {severity: page}
         annotations:
           summary: A node has stored signed proof of misbehaviour
-          runbook: docs/monitoring.md#misbehaviourproven
+          runbook: docs/reference/monitoring.md#misbehaviourproven
 
       - alert: ArchiveIncomplete
         expr: hinterland_missing_blocks{role="archive"} > 0
@@ -136,7 +136,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} lacks {{ $value }} blocks"
-          runbook: docs/monitoring.md#archiveincomplete
+          runbook: docs/reference/monitoring.md#archiveincomplete
 
       - alert: BlocksMissing
         expr: hinterland_missing_blocks{role!="archive"} > 0
@@ -144,7 +144,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} lacks {{ $value }} blocks"
-          runbook: docs/monitoring.md#blocksmissing
+          runbook: docs/reference/monitoring.md#blocksmissing
 
       - alert: NodeDown
         expr: up{job="hinterland"} == 0
@@ -152,7 +152,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} does not answer"
-          runbook: docs/monitoring.md#nodedown
+          runbook: docs/reference/monitoring.md#nodedown
 
       - alert: NodeBehind
         # The median, because a faulty node can report any height. Scrapes differ by up to 30 blocks.
@@ -161,7 +161,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} is {{ $value }} blocks behind"
-          runbook: docs/monitoring.md#nodebehind
+          runbook: docs/reference/monitoring.md#nodebehind
 
       - alert: ProducerMissingSlots
         expr: |
@@ -171,14 +171,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No block of {{ $labels.node }} has become final for over 2 min"
-          runbook: docs/monitoring.md#producermissingslots
+          runbook: docs/reference/monitoring.md#producermissingslots
 
       - alert: LeaderUnstable
         expr: quantile(0.5, changes(hinterland_term[10m])) > 3
         labels: {severity: ticket}
         annotations:
           summary: The leader changed more than 3 times in 10 min
-          runbook: docs/monitoring.md#leaderunstable
+          runbook: docs/reference/monitoring.md#leaderunstable
 
       - alert: FinalitySlow
         expr: |
@@ -187,7 +187,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The 99th percentile from seal to finality exceeds 1 s
-          runbook: docs/monitoring.md#finalityslow
+          runbook: docs/reference/monitoring.md#finalityslow
 
       - alert: DiskSlow
         expr: histogram_quantile(0.99, rate(hinterland_fsync_seconds_bucket[5m])) > 0.1
@@ -195,7 +195,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The 99th percentile of a sync on {{ $labels.node }} exceeds 100 ms"
-          runbook: docs/monitoring.md#diskslow
+          runbook: docs/reference/monitoring.md#diskslow
 
       - alert: DiskNearlyFull
         expr: |
@@ -206,21 +206,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.node }} has under 5% free, or will be full within a day"
-          runbook: docs/monitoring.md#disknearlyfull
+          runbook: docs/reference/monitoring.md#disknearlyfull
 
       - alert: CertificateExpiring
         expr: hinterland_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "The API certificate of {{ $labels.node }} expires within 14 days"
-          runbook: docs/monitoring.md#certificateexpiring
+          runbook: docs/reference/monitoring.md#certificateexpiring
 
       - alert: LogLinesDropped
         expr: increase(hinterland_dropped_log_lines_total[10m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "Nothing reads the log of {{ $labels.node }}"
-          runbook: docs/monitoring.md#loglinesdropped
+          runbook: docs/reference/monitoring.md#loglinesdropped
 
       - alert: TradesDelayed
         expr: |
@@ -229,7 +229,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Blocks become final, but {{ $labels.node }} has held batches for over 5 s for 1 min"
-          runbook: docs/monitoring.md#tradesdelayed
+          runbook: docs/reference/monitoring.md#tradesdelayed
 
       - alert: ProducerOverloaded
         expr: rate(hinterland_refused_batches_total[1m]) > 0
@@ -237,14 +237,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has refused batches for 5 min"
-          runbook: docs/monitoring.md#produceroverloaded
+          runbook: docs/reference/monitoring.md#produceroverloaded
 
       - alert: StreamRestricted
         expr: increase(hinterland_stream_restrictions_total[10m]) > 3
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} repeatedly restricts its blocks to its own stream"
-          runbook: docs/monitoring.md#streamrestricted
+          runbook: docs/reference/monitoring.md#streamrestricted
 
       - alert: ChunkRepairFrequent
         expr: |
@@ -254,11 +254,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has to request {{ $value | humanizePercentage }} of its chunks"
-          runbook: docs/monitoring.md#chunkrepairfrequent
+          runbook: docs/reference/monitoring.md#chunkrepairfrequent
 
       - alert: ChunkStoreFull
         expr: increase(hinterland_chunks_total{event="evicted"}[10m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} evicts chunks for lack of memory"
-          runbook: docs/monitoring.md#chunkstorefull
+          runbook: docs/reference/monitoring.md#chunkstorefull

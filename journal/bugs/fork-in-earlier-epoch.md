@@ -6,7 +6,7 @@ one trade settled twice with valid receipts. After growth from 1 to 4, one empty
 Only the data directory recorded that epoch 0 had ended, so the four were a quorum for each other's recovery. They refused the keys of the later nodes, and
 asked only each other for proofs.
 
-The fix has [three parts](../../docs/protocol.md#epochs). The epoch floor holds in any partition. Pushed proofs, and 500 ms without peers, cover a floor that is lost with the
+The fix has [three parts](../../docs/internals/protocol.md#epochs). The epoch floor holds in any partition. Pushed proofs, and 500 ms without peers, cover a floor that is lost with the
 keys' directory. The only validator of an epoch no longer recovers from nobody. A push must be signed by a member of the pushed epoch, because proofs are public and
 anyone could otherwise stop a network that was restored to before a change. A limit on growth was rejected, because it helps no existing chain.
 

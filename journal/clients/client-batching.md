@@ -1,6 +1,6 @@
 # When a client flushes its batches
 
-**Partly superseded** by [streams](../data-path/streams.md), for which a client [flushes steadily](../../docs/client-internals.md#batching) to a near producer. The last two flushes before a slot remain.
+**Partly superseded** by [streams](../data-path/streams.md), for which a client [flushes steadily](../../docs/internals/client-internals.md#batching) to a near producer. The last two flushes before a slot remain.
 
 ## Problem
 

@@ -21,7 +21,7 @@ Reading and the simulator's traces gave the first four causes, and `perf` on a r
 |---|---|---|
 | Blocks travelled plain, and the server decoded and encoded each | They travel as the log stores them, and are decoded when they are applied | A third of the bytes |
 | A node with a slow replay, or with a second gap, fetched again the blocks that the streams had delivered | It keeps them, and fetches their write sets | A slow validator fetches no whole block in the simulator |
-| It relayed for its group, and received streams however far behind it was | [Lag notices](../../docs/data-path.md#lagging-nodes) | No relay duty, and no stream bytes beyond 20 s of lag |
+| It relayed for its group, and received streams however far behind it was | [Lag notices](../../docs/internals/data-path.md#lagging-nodes) | No relay duty, and no stream bytes beyond 20 s of lag |
 | A repair timed out after 25 ms behind the blocks on the link. The node sent 819 requests and got 476 repairs beside 198 live chunks in 4 s. It also fetched the batches of recent blocks, plain | A lagging node repairs only what a manifest names, and waits 300 ms | On 5 Mbit/s at 3,000 trades/s, a region took over 20 s and now takes 3.4 s |
 | Applying blocks used four threads at normal priority, and took a shared machine from the voting nodes | One thread at low priority. Batches are not verified meanwhile | The others' p99 was 1,447 and 820 ms before, and 782 and 770 ms after. Catching up took 5.9 and 2.8 s, and then 4.0 and 3.8 s |
 

@@ -7,7 +7,7 @@ pulled every block across slow connections many times, never caught up, and over
 
 ## Decision
 
-One downloader replaces those of blocks, repairs and snapshots. [The protocol](../../docs/protocol.md#catching-up) describes it.
+One downloader replaces those of blocks, repairs and snapshots. [The protocol](../../docs/internals/protocol.md#catching-up) describes it.
 No figures of alternative designs were recorded. The simulator asserts these bounds, with 24 validators in four regions:
 
 | Case | Bound |

@@ -8,7 +8,7 @@ bytes are the limit. Zstandard also decodes some invalid frames differently with
 
 ## Decision
 
-Runs and the log use [one encoding by column](../../docs/data-path.md#columns), which restores the signed bytes. It has no entropy coder, and Zstandard is gone.
+Runs and the log use [one encoding by column](../../docs/internals/data-path.md#columns), which restores the signed bytes. It has no entropy coder, and Zstandard is gone.
 
 The figures are per two-sided trade, from a throwaway program with the traffic of `bench`, runs of 22 KB, and thin LTO. Times are the best of seven, on a busy AMD EPYC
 without AVX-512, where repetitions differ by up to 50%. Decoding includes parsing and the batch ids. *Mixed* ids are half UUIDs and half 45-character UTIs.

@@ -30,7 +30,7 @@ block. Selection made it worse: once all batches were older than the cap on age,
 
 Equal shares and throughput conflict here. When all participants exceed their usual load and traffic follows Zipf's law, equal shares
 serve the small ones in full, but most of their trades are with large ones and cannot settle. So admission now counts each
-participant's [lead](../../docs/data-path.md#flow-control) over its counterparties, and the backlogged participants share one queue in a block.
+participant's [lead](../../docs/internals/data-path.md#flow-control) over its counterparties, and the backlogged participants share one queue in a block.
 
 The first attempt at a measurement pinned a devnet to 3 or 4 cores. Compilers at a load average of 40 to 200 made it useless: one binary
 gave 6,400 and 33,400 trades/s. A devnet with `max_block_size` 50,000 has a capacity of 50,000 two-sided trades/s on any machine, and

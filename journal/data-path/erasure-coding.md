@@ -9,7 +9,7 @@ enough relays work, and loads every relay equally. [An earlier comparison](relay
 
 | Option | Built |
 |---|---|
-| Two relays, of which the second announces (chosen) | The [product](../../docs/data-path.md#relays) |
+| Two relays, of which the second announces (chosen) | The [product](../../docs/internals/data-path.md#relays) |
 | One Reed-Solomon shard through each relay of a group, with `reed-solomon-simd`. A third or an eighth of the shards are redundant, and the usual repair remains | `6e08598`, removed in `b92ca79` |
 
 The coded variant is as cheap as it can be: a shard has no signature and no Merkle proof, so one faulty relay can make every chunk need a repair.

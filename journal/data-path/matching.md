@@ -1,6 +1,6 @@
 # Pacing and selection by matched identities
 
-This replaces the [surpluses that only ordered a producer's queue](counterparty-pacing.md). The rules are under [pacing](../../docs/data-path.md#pacing).
+This replaces the [surpluses that only ordered a producer's queue](counterparty-pacing.md). The rules are under [pacing](../../docs/internals/data-path.md#pacing).
 
 ## Problem
 

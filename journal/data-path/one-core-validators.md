@@ -2,7 +2,7 @@
 
 At `9527d10`, one-core validators on separate machines carried 20,000 trades/s on the `ordinary` network, but not 30,000. At `cb0fb29` they carry 30,000 at a p99 of 792 to 794 ms, where
 two cores had needed 848 to 978. [Compressed streams](validator-cpu.md), the [repair delay](repair-delay.md) and the [clients' routing](one-region-load.md) changed in between, and were not timed alone on these machines.
-[Scaling](../../docs/scaling.md#ordinary-network) has the method. It still recommends two cores, because of the single runs below.
+[Scaling](../../docs/reference/scaling.md#ordinary-network) has the method. It still recommends two cores, because of the single runs below.
 
 ## Faults
 

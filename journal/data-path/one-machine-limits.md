@@ -1,7 +1,7 @@
 # The tail at 3,000 trades/s, and 100 validators on one machine
 
 All runs are from an otherwise idle virtual machine with 32 vCPU (AMD EPYC), with data on tmpfs. They have 100 validators and last 12 to 44 s unless stated.
-[Performance](../../docs/performance.md) has the final figures and their commands.
+[Performance](../../docs/reference/performance.md) has the final figures and their commands.
 
 ## Healthy streams counted as congested
 

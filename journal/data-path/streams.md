@@ -31,7 +31,7 @@ or flow control, so its figures are the network's floor. The `poor` network has 
 The last had 945 ms at 60,000 trades/s and 1,237 ms at 80,000, with chunks of 23 and 31 KB, which are too large. At 30,000 a producer sent 32 Mbit/s, against 432 directly.
 Without a budget for repairs it collapsed at 60,000. [Erasure coding](erasure-coding.md) was compared later.
 
-The [implementation](../../docs/data-path.md) differs from the first design in five ways. An adaptive repair delay replaces a fixed 30 ms with a budget.
+The [implementation](../../docs/internals/data-path.md) differs from the first design in five ways. An adaptive repair delay replaces a fixed 30 ms with a budget.
 A stream has its own key and continues across epochs. A manifest has one bit per batch and no digests, because `payload_root` authenticates the result.
 No window is sent again, because receivers repair. The producer, not the leader, computes the size limit.
 

@@ -60,7 +60,7 @@ Small blocks have many small groups, and take 2.7% more instructions.
 The review had taken a batch of one for the worst case. It is not: a `trade_id` of 100 characters can have 400 bytes, and padding stores
 it four times, in a batch of any size. That is 2,600 bytes with the ids above, and by extrapolation 2,700 with the longest, or 1.4 GB at
 the default quota. The extrapolation was too low: the measurement below gave 1.7 GB. No representation in memory removes the
-padding, because a snapshot must reproduce the batch id. Two [ledger rules](../../docs/ledger.md#confirmations) now bound it:
+padding, because a snapshot must reproduce the batch id. Two [ledger rules](../../docs/internals/ledger.md#confirmations) now bound it:
 
 - A confirmation uses one unit of `pending_quota` per started 40 bytes of its `trade_id`. The account's `pending_count` holds the sum, so
   no format changes, and checkpoints, snapshots and write sets carry it.

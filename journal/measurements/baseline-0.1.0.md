@@ -1,7 +1,7 @@
 # The figures of release 0.1.0
 
 **Superseded.** These are the last measurements of `a79798b`, kept as the baseline. [Streams and relays](../data-path/streams.md) replaced its data path, and
-[three delays](../protocol/three-delays.md) and [attempts](../protocol/attempts.md) its voting rounds and stall blocks. [Performance](../../docs/performance.md) and [scaling](../../docs/scaling.md) have the current figures.
+[three delays](../protocol/three-delays.md) and [attempts](../protocol/attempts.md) its voting rounds and stall blocks. [Performance](../../docs/reference/performance.md) and [scaling](../../docs/reference/scaling.md) have the current figures.
 
 On loopback, 100 validators, 7 producers, 3 leaders and the load generator shared one virtual machine: AMD EPYC, 32 vCPU, ext4 on a virtual disk. Unless a row
 says otherwise, the load was 3,000 two-sided trades/s with 500 ms blocks, and a figure is from one run of 8 to 20 s.
@@ -21,7 +21,7 @@ Each row has three runs, in which the vCPUs together waited for the host for 0.3
 | The same: p99 | ≤ 61 ms | 81, 102, 158 ms | **Missed** |
 | 50 ms blocks on disk: p50 / p99, one run | | 71 / 103 ms | |
 
-| [Stage](../../docs/benchmarking.md#stages) | Mean | Floor | What sets the floor |
+| [Stage](../../docs/internals/benchmarking.md#stages) | Mean | Floor | What sets the floor |
 |---|---|---|---|
 | Client queue, ingress and slot wait | 255 ms | 250 ms | Half a slot |
 | Build | 3.9 ms | 2 ms | One execution |
@@ -101,7 +101,7 @@ MTU of 60,000 and BBR, which hid [the collapse on an ordinary network](../data-p
 
 100 validators on one core each, leaders and producers on four, and 3,000 two-sided trades/s from one machine.
 Across regions the client is not in the leader's region. Times are in milliseconds, each is the median of three runs, and the
-[stages](../../docs/benchmarking.md#stages) are means.
+[stages](../../docs/internals/benchmarking.md#stages) are means.
 
 | Network | p50 | p99 | Client queue | Ingress | Slot wait | Build | Dissemination | Replay | Fsync | Votes | Aggregation | Publication | Receipt |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|
@@ -181,8 +181,8 @@ For higher rates see [throughput](#throughput).
 | Leader in office | 0.08 → 0.52 | 49 → 90 | 218 → 2,018 | 40 GB | 4 → 10 | 2 → 23 | 4 cores |
 | Producer | 0.09 → 0.11 | 61 → 95 | 218 → 2,018 | 40 GB | 3 | 40 → 59 | 4 → 8 cores, 4 Gbit/s for bursts |
 
-Memory was read in a chain's first minute, and grows with the [trade index](../../docs/storage.md). Disk is extrapolated from 12 s at a median of
-0.45 MB/s, or 155 bytes per trade, without [pruning](../../docs/configuration.md#history). The fastest-growing data directory had 0.66 MB/s.
+Memory was read in a chain's first minute, and grows with the [trade index](../../docs/internals/storage.md). Disk is extrapolated from 12 s at a median of
+0.45 MB/s, or 155 bytes per trade, without [pruning](../../docs/reference/configuration.md#history). The fastest-growing data directory had 0.66 MB/s.
 
 ## Long operation
 
@@ -311,7 +311,7 @@ The longest gap excludes declared outages, which is the whole load in `malicious
 | `short-blocks-random` | `PASSED` | 1,348 | 1,647 | 2,104 | 1,326 | 184 |
 
 Three more schedules test [stall blocks](../protocol/stall-blocks.md). Each ran once, on `devnet up` with six faulty producers and a seventh at
-`--fault producer-N=slow:450`, and was [recorded](../../docs/scenarios.md#recording-a-run) for 40 s at 3,000 trades/s with no declared outage. Every trade settled, and each
+`--fault producer-N=slow:450`, and was [recorded](../../docs/internals/scenarios.md#recording-a-run) for 40 s at 3,000 trades/s with no declared outage. Every trade settled, and each
 history passed the checker, with the checks of P6 off. The vCPUs waited for the host for 11, 3.1 and 0.8 s per second.
 
 | The six producers | N | Seed | p99 (ms) | Maximum (ms) | Longest gap (ms) | Missed slots |
@@ -355,15 +355,15 @@ them; this has not run on separate machines.
 
 ## Commands on separate machines
 
-[Deploy](../../docs/deployment.md#a-test-network) a test network, and run:
+[Deploy](../../docs/guides/operators/deployment.md#a-test-network) a test network, and run:
 
 ```sh
 hinterland bench --genesis net/genesis.json --tls-roots net/tls-root.pem --keys net/keys \
     --rate 3000 --duration-s 17 --warm-up-s 2 --report report.json
 ```
 
-For throughput, run eight [shards](../../docs/benchmarking.md#several-machines) with `--signing agent --duration-s 16 --warm-up-s 6` and an
+For throughput, run eight [shards](../../docs/internals/benchmarking.md#several-machines) with `--signing agent --duration-s 16 --warm-up-s 6` and an
 eighth of the rate each. The four machines start one second apart, with the duration and the warm-up shortened by as much, and the
 reports' histograms are added. The kills at 30,000 trades/s have the checks of `bench`, and the other faults run under the
-[recorder](../../docs/scenarios.md#recording-a-run). The costs are medians over a role's nodes of differences of `/proc` and `/metrics` over
+[recorder](../../docs/internals/scenarios.md#recording-a-run). The costs are medians over a role's nodes of differences of `/proc` and `/metrics` over
 8 or 12 s. `scripts/plot_scaling.py` draws the plot from [data/scaling.csv](../../docs/data/scaling.csv).

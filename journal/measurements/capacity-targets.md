@@ -1,7 +1,7 @@
 # The capacity targets on one machine
 
 The work on members, pacing, replay, encoding and catch-up was timed in small cases on a busy machine. These runs check it at full size.
-[Performance](../../docs/performance.md#latency-and-throughput) has every row with its command and target. Most targets are missed.
+[Performance](../../docs/reference/performance.md#latency-and-throughput) has every row with its command and target. Most targets are missed.
 
 ## Method
 

@@ -1,10 +1,10 @@
 # Targets for an ordinary network
 
 Release 0.1.0 (`a79798b`) was measured on unlimited links, and [collapsed](../data-path/streams.md) on ordinary ones. These targets were set from a prototype's floor, a model and
-other systems, before its replacement was built. [Scaling](../../docs/scaling.md) and [performance](../../docs/performance.md) say which are met.
+other systems, before its replacement was built. [Scaling](../../docs/reference/scaling.md) and [performance](../../docs/reference/performance.md) say which are met.
 
 Unless a row says otherwise: 100 validators, 7 producers, 3 leaders, 500 ms blocks, default settings and uneven two-sided traffic, on one of the
-[emulated networks](../../docs/benchmarking.md#emulated-network). On separate machines a validator has one core. Latencies without a unit are in milliseconds.
+[emulated networks](../../docs/internals/benchmarking.md#emulated-network). On separate machines a validator has one core. Latencies without a unit are in milliseconds.
 
 ## Targets
 
@@ -39,7 +39,7 @@ Unless a row says otherwise: 100 validators, 7 producers, 3 leaders, 500 ms bloc
 
 ## Other systems
 
-[Performance](../../docs/performance.md#other-systems) has the systems that were run. The following are their authors' claims, on much larger machines. They were collected
+[Performance](../../docs/reference/performance.md#other-systems) has the systems that were run. The following are their authors' claims, on much larger machines. They were collected
 when the targets were set, and were not reproduced.
 
 | System | Setup | Result |

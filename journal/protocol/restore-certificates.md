@@ -9,7 +9,7 @@ The simulator never restored a network, so none of those rules had been searched
 
 ## Decision
 
-A restore starts a new epoch with the same nodes, and a quorum of validators signs its start block. [The protocol](../../docs/protocol.md#restores) has the rules. They reuse what a change of the nodes
+A restore starts a new epoch with the same nodes, and a quorum of validators signs its start block. [The protocol](../../docs/internals/protocol.md#restores) has the rules. They reuse what a change of the nodes
 already has: the synthetic certificate of a start block, recovery in the new epoch, the spreading of proofs, and the check of a finality proof against the end of its epoch. A block costs nothing more.
 
 Only the chosen options were built. The others were reasoned about, except where a mutation of the model or the simulator is named.

@@ -53,7 +53,7 @@ longer there than the 1 s after which a frame is dropped.
 
 [Later changes](../data-path/saturation.md) met these.
 
-| [Scenario](../../docs/simulation.md#data-path) | With A and C | With A, B and C |
+| [Scenario](../../docs/internals/simulation.md#data-path) | With A and C | With A, B and C |
 |---|---|---|
 | Six flooding producers | 5.5 Mbit/s and 10.6 s | 5.4 Mbit/s and 10.2 s |
 | Slow forwarding | Met. Without C it is missed | Met |

@@ -5,7 +5,7 @@ P1 to P6. Neither run was repeated. [Not covered](#not-covered) lists what the r
 
 ## Promises and checks
 
-The design and [the contract](../../docs/promises.md) make the same six promises. The [project's checker](../../docs/scenarios.md#checks) shares proof verification
+The design and [the contract](../../docs/concepts/promises.md) make the same six promises. The [project's checker](../../docs/internals/scenarios.md#checks) shares proof verification
 with the nodes, so the auditor also wrote a poller and a checker in Python. They use no Rust code, and only `Chain` and `verify_receipt` of the Python
 client. They are not in the repository.
 
@@ -31,7 +31,7 @@ node. Its tunnels used the machines' own cores, and processor speeds can differ 
 A power loss killed the process without closing its connections and dropped its unsynced writes: the logs show 113 incomplete runs of the trade index.
 The machine then answered with resets. In a *silent* power loss it was partitioned first.
 
-The commands were those of [Recording a run](../../docs/scenarios.md#recording-a-run), at 3,000 trades/s with `--drain-timeout-s 60`, followed by `hinterland audit export` and
+The commands were those of [Recording a run](../../docs/internals/scenarios.md#recording-a-run), at 3,000 trades/s with `--drain-timeout-s 60`, followed by `hinterland audit export` and
 `audit replay`. `conditions.json` came from the times of the fault commands, before either checker ran.
 
 ## Results

@@ -155,7 +155,7 @@ refused each of the 11,760 single-bit changes to the chunks of a snapshot with a
 
 | Defect | Fix |
 |---|---|
-| Feed pages, proven statements and the Python client's responses were decoded before they were verified, up to 512 MiB. The Rust client's other reads had 64 MiB, which honest positions in 1,000 zones can exceed | Each route has its own limit (`docs/security.md`) |
+| Feed pages, proven statements and the Python client's responses were decoded before they were verified, up to 512 MiB. The Rust client's other reads had 64 MiB, which honest positions in 1,000 zones can exceed | Each route has its own limit (`docs/concepts/security.md`) |
 | The Python client fetched epoch proofs only for a response that had a proof. If every validator of its epoch had left, it never found the new ones | It also fetches them after `syncing`, as the Rust client does |
 | The Rust client's search for a first block had 1 s, and opening the feed had 450 ms. With slower nodes it never started, and with more than eight silent ones it never asked the rest | Both timeouts grow |
 | A Rust read panicked if no node of the latest epoch had an `api_url` | It returns an error |

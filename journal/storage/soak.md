@@ -6,7 +6,7 @@ A day at 3,000 trades/s leaves up to 260 million identities in the trade index. 
 loaded with one request in flight, and no run had been long enough to show growth.
 
 All figures are from an AMD EPYC with 32 vCPU and ext4 on a virtual disk. Other work kept the load average between 4 and 236, so
-it is given with each time. `docs/scaling.md` has the commands.
+it is given with each time. `docs/reference/scaling.md` has the commands.
 
 ## Measuring a day's index on real processes
 

@@ -44,7 +44,7 @@ pub struct Problem {
     pub message: String,
 }
 
-/// `docs/monitoring.md` explains each kind.
+/// `docs/reference/monitoring.md` explains each kind.
 #[derive(
     Debug,
     Display,

@@ -1,4 +1,4 @@
-//! Requests and responses of the HTTP API, which `docs/api.md` specifies.
+//! Requests and responses of the HTTP API, which `docs/reference/api.md` specifies.
 //!
 //! Every read takes the query parameter `min_height`. A private route takes the header
 //! `Authorization: Bearer TOKEN` with a [`hinterland_types::Token`].

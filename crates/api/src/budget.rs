@@ -1,5 +1,5 @@
 //! Each client's budget of CPU time, memory, disk reads, transactions and connections.
-//! `docs/api.md` states the limits.
+//! `docs/reference/api.md` states the limits.
 //!
 //! A [`Connection`] charges its work to one [`Account`]: that of a member once the request has
 //! proven to come from it, and otherwise that of its IP address. Naming a member proves nothing.

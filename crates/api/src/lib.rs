@@ -1,4 +1,4 @@
-//! The HTTP server of a node. `docs/api.md` specifies the routes.
+//! The HTTP server of a node. `docs/reference/api.md` specifies the routes.
 //!
 //! A node creates an [`Api`] and runs [`Api::serve`] as soon as it starts. Reads get status 503
 //! until it has called [`Api::restore`] and its state allows them. It then passes every durable

@@ -130,7 +130,7 @@ fn commands_of_the_guide_switch_every_process_under_load() {
     bench_output.read_line(&mut String::new()).unwrap();
     let nodes = workspace.open_devnet().nodes().to_vec();
 
-    let guide = include_str!("../../../docs/guides/upgrade.md");
+    let guide = include_str!("../../../docs/guides/operators/upgrade.md");
     let steps = guide.split("\n## ").find(|section| section.starts_with("Switch")).unwrap();
     let commands =
         Vec::from_iter(steps.lines().filter_map(|line| line.trim().strip_prefix("hinterland ")));

@@ -3,7 +3,7 @@
 //!
 //! [`dispatcher`] signs and resends batches, `router` selects producers, `schedule` times the
 //! flushes and [`tracker`] matches results to submissions. [`quorum`] decides the reads that have no
-//! proof, and [`feed_timing`] the reactions to a late block. `docs/client-internals.md` has the rules.
+//! proof, and [`feed_timing`] the reactions to a late block. `docs/internals/client-internals.md` has the rules.
 
 #![cfg_attr(test, allow(clippy::disallowed_methods))]
 

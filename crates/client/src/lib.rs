@@ -1,5 +1,5 @@
 //! The Rust client library. It trusts no node: every result and read is verified against the
-//! genesis file. `docs/client.md` describes its use and its retry rules.
+//! genesis file. `docs/reference/client.md` describes its use and its retry rules.
 //!
 //! `hinterland-client-core` makes the decisions. `driver` connects it to `transport`, `probe` and `feed`.
 
@@ -47,5 +47,5 @@ pub use reader::*;
 pub use trust_store::{flush_trust_files, set_trust_warning_handler};
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/client.md")]
+#[doc = include_str!("../../../docs/reference/client.md")]
 struct ManualExamples;

@@ -1,5 +1,5 @@
 //! `hinterland gateway`: a JSON API that a member runs beside its own systems. It holds the trading
-//! key and verifies every answer of the network. `docs/gateway.md` describes its use.
+//! key and verifies every answer of the network. `docs/reference/gateway.md` describes its use.
 
 mod api;
 mod data_directory;

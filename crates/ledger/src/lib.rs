@@ -1,4 +1,4 @@
-//! The settlement rules as a deterministic state machine. `docs/ledger.md` is the specification.
+//! The settlement rules as a deterministic state machine. `docs/internals/ledger.md` is the specification.
 //!
 //! `rules` decides the outcome of a confirmation, and `transition` applies an outcome to the
 //! immutable `state` of the parent block. [`Ledger`] drives both, and holds one state per fork.

@@ -1,4 +1,4 @@
-//! Tests the promises of `docs/promises.md` from outside, as a client or an auditor would.
+//! Tests the promises of `docs/concepts/promises.md` from outside, as a client or an auditor would.
 //!
 //! [`record`] observes a running network through its HTTP API, [`check`] tests the recorded
 //! [`history`] offline, and [`run`] does both while it injects the faults of a scenario of the

@@ -31,7 +31,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 const MISSED_TARGET_STATUS: u8 = 3;
 
-/// Tests Hinterland's promises on real processes. See docs/scenarios.md.
+/// Tests Hinterland's promises on real processes. See docs/internals/scenarios.md.
 ///
 /// The exit status is 0 on success, 1 if a promise is violated or a run fails, 2 on wrong usage,
 /// and 3 if every promise holds and a target is missed.

@@ -1,5 +1,5 @@
 //! Durable storage: the log of blocks and voting state, the trade and member indexes, and checkpoints.
-//! `docs/storage.md` specifies the formats.
+//! `docs/internals/storage.md` specifies the formats.
 
 mod abandoned;
 mod envelope;

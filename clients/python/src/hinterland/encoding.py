@@ -1,4 +1,4 @@
-"""The primitive types of docs/api.md, "Encoding".
+"""The primitive types of docs/reference/api.md, "Encoding".
 
 An `Encoder` converts a JSON value to its binary form and raises `ValueError` for any other shape, so encoding a value
 also validates it.

@@ -1,4 +1,4 @@
-"""The structures of docs/api.md, "Encoding", as encoders of their JSON forms."""
+"""The structures of docs/reference/api.md, "Encoding", as encoders of their JSON forms."""
 
 import hashlib
 import re

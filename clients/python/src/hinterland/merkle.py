@@ -1,4 +1,4 @@
-"""The hashes and Merkle proofs of docs/api.md, "Merkle proof"."""
+"""The hashes and Merkle proofs of docs/reference/api.md, "Merkle proof"."""
 
 import hashlib
 from bisect import bisect_left

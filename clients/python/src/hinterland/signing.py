@@ -1,4 +1,4 @@
-"""Batches and tokens, as in docs/api.md, "Signing"."""
+"""Batches and tokens, as in docs/reference/api.md, "Signing"."""
 
 import itertools
 import json

@@ -16,7 +16,10 @@ use super::JSON_MEDIA_TYPE;
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
-    info(title = "Hinterland", description = "docs/api.md specifies the signatures and proofs."),
+    info(
+        title = "Hinterland",
+        description = "docs/reference/api.md specifies the signatures and proofs."
+    ),
     components(schemas(ErrorResponse))
 )]
 struct CommonParts;

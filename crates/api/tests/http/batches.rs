@@ -193,7 +193,8 @@ fn documented_test_vector_matches_the_batch_encoding() {
     let fixture = testing::Fixture::default();
     let trades = vec![fixture.create_trade("T-1", 0, 1)];
     let batch = fixture.sign_batch(parse_name("utility-000"), Slot(100), trades);
-    let document: String = include_str!("../../../../docs/api.md").split_whitespace().collect();
+    let document: String =
+        include_str!("../../../../docs/reference/api.md").split_whitespace().collect();
     let content = hex::encode(batch.to_content().encode());
     let chain = &fixture.chain;
     let id = batch.id();

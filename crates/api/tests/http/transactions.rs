@@ -324,7 +324,7 @@ async fn only_a_final_block_makes_a_transaction_expire() {
 
 #[test]
 fn documented_tags_match_the_transaction_outcomes() {
-    let document = include_str!("../../../../docs/api.md");
+    let document = include_str!("../../../../docs/reference/api.md");
     let (_, list) = document.split_once("The outcomes, with tags from 0, are").unwrap();
     let names = list.split_once('.').unwrap().0.split('`').skip(1).step_by(2);
     let outcomes = (0..).map_while(|tag| borsh::from_slice::<TransactionOutcome>(&[tag]).ok());
@@ -336,7 +336,8 @@ fn documented_test_vector_matches_the_transaction_encoding() {
     let fixture = testing::Fixture::default();
     let SignedTransaction { transaction, signatures } =
         fixture.sign_transaction(create_payment(), Slot(0));
-    let document: String = include_str!("../../../../docs/api.md").split_whitespace().collect();
+    let document: String =
+        include_str!("../../../../docs/reference/api.md").split_whitespace().collect();
     let content = hex::encode(encode(&transaction));
     let id = transaction.compute_id();
     let seed = to_value(&fixture.member_keys[&signatures[0].signer]).unwrap();

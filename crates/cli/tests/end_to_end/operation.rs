@@ -199,7 +199,7 @@ fn a_rolling_restart_under_load_misses_no_slot() {
 
 #[test]
 fn backup_and_restore_commands_of_the_manual_can_be_repeated() {
-    let manual = include_str!("../../../../docs/deployment.md");
+    let manual = include_str!("../../../../docs/guides/operators/deployment.md");
     let section = manual.split_once("## Backup and restore").unwrap().1;
     let blocks = Vec::from_iter(section.split("```").skip(1).step_by(2));
     let workspace = Workspace::new();

@@ -81,7 +81,7 @@ impl GatewayState {
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
-    info(title = "Hinterland gateway", description = "docs/gateway.md describes its use."),
+    info(title = "Hinterland gateway", description = "docs/reference/gateway.md describes its use."),
     components(schemas(ApiError)),
     security(("token" = [])),
 )]

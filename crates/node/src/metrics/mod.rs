@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/configuration.md` lists them.
+//! Prometheus metrics. `docs/reference/configuration.md` lists them.
 
 mod data_path;
 mod health;

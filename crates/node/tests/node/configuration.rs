@@ -8,7 +8,7 @@ use crate::harness::*;
 
 /// Returns the TOML example of the configuration reference.
 fn get_documented_config() -> &'static str {
-    let document = include_str!("../../../../docs/configuration.md");
+    let document = include_str!("../../../../docs/reference/configuration.md");
     document.split_once("```toml\n").unwrap().1.split_once("```").unwrap().0
 }
 

@@ -276,7 +276,7 @@ fn exports_the_documented_metrics_and_the_timing_of_own_blocks() {
     ] {
         assert!(metrics.lines().any(|line| line == expected), "{expected} is not in {metrics}");
     }
-    let document = include_str!("../../../../docs/configuration.md");
+    let document = include_str!("../../../../docs/reference/configuration.md");
     for line in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE hinterland_")) {
         let name = line.split(' ').next().unwrap();
         assert!(document.contains(&format!("`{name}")), "{name} is not documented");

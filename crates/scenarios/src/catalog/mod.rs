@@ -1,4 +1,4 @@
-//! The scenarios. `docs/scenarios.md` describes each of them.
+//! The scenarios. `docs/internals/scenarios.md` describes each of them.
 
 mod history;
 mod operator;

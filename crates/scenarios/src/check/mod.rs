@@ -19,7 +19,7 @@ use crate::history::History;
 /// How many violations of one check are described. The others are only counted.
 const MAX_EXAMPLE_COUNT: usize = 3;
 
-/// `docs/scenarios.md` defines each check.
+/// `docs/internals/scenarios.md` defines each check.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
     EveryResultArrives,

@@ -1,4 +1,4 @@
-//! The measurements that have limits. `docs/benchmarking.md` describes each of them.
+//! The measurements that have limits. `docs/internals/benchmarking.md` describes each of them.
 
 mod capacity;
 

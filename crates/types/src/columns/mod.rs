@@ -1,4 +1,4 @@
-//! The encoding of batches by column, for the streams and the log. See `docs/data-path.md`.
+//! The encoding of batches by column, for the streams and the log. See `docs/internals/data-path.md`.
 //!
 //! Decoding restores the bytes that each signer has signed, and parses them like any other batch. It
 //! uses only integer arithmetic, so every node gets the same result from any input.

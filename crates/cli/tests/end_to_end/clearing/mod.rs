@@ -16,7 +16,8 @@ pub fn list_code_blocks(document: &str) -> Vec<(&str, &str)> {
 #[test]
 fn commands_of_the_guide_print_what_it_shows() {
     const SEPARATOR: &str = "--- end of block ---";
-    let blocks = list_code_blocks(include_str!("../../../../../docs/guides/close-the-day.md"));
+    let blocks =
+        list_code_blocks(include_str!("../../../../../docs/guides/operators/close-the-day.md"));
     let commands = blocks.iter().map(|&(language, text)| if language == "sh" { text } else { "" });
     let script = Vec::from_iter(commands).join(&format!("echo '{SEPARATOR}'\n"));
     let workspace = Workspace::new();

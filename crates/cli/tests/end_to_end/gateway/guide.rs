@@ -9,7 +9,7 @@ use crate::harness::{Workspace, wait_for_value};
 
 #[test]
 fn five_commands_lead_from_a_key_to_a_settled_trade_and_a_sql_query() {
-    let blocks = list_code_blocks(include_str!("../../../../../docs/guides/first-trade.md"));
+    let blocks = list_code_blocks(include_str!("../../../../../docs/tutorial.md"));
     let texts = Vec::from_iter(blocks.iter().map(|&(_, text)| text.trim()));
     let [devnet, gateway, submission, response, receipt, query, row] = texts[..] else {
         panic!("the guide has the blocks {texts:?}");
