@@ -14,9 +14,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashSet;
 use hinterland_types::{
-    Batch, BatchContent, BatchId, Chain, EpochRegistry, MAX_BATCH_CONFIRMATIONS,
-    MAX_BATCH_LIFETIME, Name, ProducerIndex, Settings, SigningKey, Slot, Timestamp,
-    VerifiedResults, encode,
+    BATCH_LIFETIME, Batch, BatchContent, BatchId, Chain, EpochRegistry, MAX_BATCH_CONFIRMATIONS,
+    Name, ProducerIndex, Settings, SigningKey, Slot, Timestamp, VerifiedResults, encode,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -274,7 +273,7 @@ impl<R> Dispatcher<R> {
                 _ => {}
             }
         }
-        self.tracker.restore_unsigned(&expired);
+        expired.iter().for_each(|&key| self.tracker.enqueue_repetition(key));
         self.is_flushing |= !expired.is_empty();
         self.queue_omitted_batches(now, header, last_executed, suspects);
         self.tracker.apply_block(
@@ -302,8 +301,7 @@ impl<R> Dispatcher<R> {
 
     fn sign_batch(&mut self, now: Now, target_slot: Slot) -> Option<u64> {
         let get_slot_after = |delay| self.chain.get_slot_at(Timestamp(0) + now.lower_bound + delay);
-        let expiry_slot =
-            get_slot_after(MAX_BATCH_LIFETIME / 2).max(get_slot_after(Duration::ZERO).next());
+        let expiry_slot = get_slot_after(BATCH_LIFETIME).max(get_slot_after(Duration::ZERO).next());
         let (keys, trades, intent) = self.tracker.take_unsigned(self.max_batch_size, expiry_slot);
         if keys.is_empty() {
             return None;

@@ -62,6 +62,7 @@ fn has_later_replacement(
 ) -> bool {
     let gate_closure = Duration::from_mins(chain.parameters().gate_closure_min.into());
     let refused_at = chain.get_slot_start(result.header().slot);
-    (*intent, result.outcome()) == (Intent::Replace, Outcome::Mismatch)
+    intent.is_correction()
+        && result.outcome() == Outcome::Mismatch
         && refused_at + gate_closure < pending.delivery_start.start()
 }

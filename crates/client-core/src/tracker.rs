@@ -2,7 +2,7 @@
 
 mod quota;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,26 +43,15 @@ struct Entry<R> {
     state: State,
     /// Whether the submission was repeated after a `Mismatch` that may have been another process's.
     has_repeated_mismatch: bool,
-    /// The intent of its next batch.
+    /// The intent of its next batch. Every batch after the first names the expiry of the first, so
+    /// that a retry does not outrank what another process has submitted in between.
     intent: Intent,
-    /// The `expiry_slot` of its latest batch.
-    expiry_slot: Slot,
     /// Whether a later submission of the identity has other terms or another intent.
     is_corrected: bool,
     /// Whether a node's feed has reported the other party's confirmation.
     has_reported_match: bool,
     /// Whether such a confirmation is known, and has not caused a retry yet.
     has_unused_match: bool,
-}
-
-impl<R> Entry<R> {
-    /// Handles `quota_exceeded` or `mismatch` for the terms. Other terms that are pending afterwards
-    /// may be a later correction, which a batch with a new expiry would replace.
-    fn keep_replacement_order(&mut self) {
-        if self.intent == Intent::Replace {
-            self.intent = Intent::Repeat(self.expiry_slot);
-        }
-    }
 }
 
 /// A submission that the ledger answered with the location of its original result.
@@ -99,8 +88,11 @@ pub struct Tracker<R> {
     keys_by_identity: HashTable<(u64, EntryKey)>,
     hasher: RandomState,
     next_sequence: u64,
-    /// The submissions that are in no batch, in order.
+    /// The submissions that have not been in a batch yet, in order.
     unsigned: VecDeque<EntryKey>,
+    /// The submissions to sign again, by intent and sequence number, because a batch has one intent.
+    /// They precede the new ones, which would otherwise take the released quota.
+    repetitions: BTreeMap<(Intent, u64), EntryKey>,
     /// The submissions that wait for an earlier one with the same identity and other terms or
     /// another intent to execute. Batches can overtake each other, which must not reverse a correction.
     deferred: Vec<EntryKey>,
@@ -125,6 +117,7 @@ impl<R> Tracker<R> {
             hasher: RandomState::default(),
             next_sequence: 0,
             unsigned: VecDeque::new(),
+            repetitions: BTreeMap::new(),
             deferred: Vec::new(),
             latest_height: Height(0),
             has_second_block: false,
@@ -141,7 +134,6 @@ impl<R> Tracker<R> {
         self.next_sequence += 1;
         let entry = Entry {
             intent: queued.intent,
-            expiry_slot: Slot(0),
             queued,
             identity_hash,
             sequence,
@@ -157,7 +149,7 @@ impl<R> Tracker<R> {
     }
 
     pub fn count_unsigned(&self) -> usize {
-        self.unsigned.len()
+        self.unsigned.len() + self.repetitions.len()
     }
 
     /// Removes as many unsigned submissions as fit in one batch, and at most `max_count`. They have
@@ -167,13 +159,13 @@ impl<R> Tracker<R> {
         max_count: usize,
         expiry_slot: Slot,
     ) -> (Vec<EntryKey>, Vec<Trade>, Intent) {
-        let capacity = max_count.min(self.unsigned.len());
+        let capacity = max_count.min(self.count_unsigned());
         let mut keys = Vec::with_capacity(capacity);
         let mut trades = Vec::with_capacity(capacity);
         let mut byte_count = BATCH_OVERHEAD_BYTES;
         let mut intent = None;
         while keys.len() < max_count
-            && let Some(&key) = self.unsigned.front()
+            && let Some(&key) = self.repetitions.values().next().or(self.unsigned.front())
         {
             if let Some(entry) = self.entries.get_mut(key) {
                 let queued = &entry.queued;
@@ -185,17 +177,19 @@ impl<R> Tracker<R> {
                 }
                 keys.push(key);
                 trades.push(queued.trade.clone());
-                entry.expiry_slot = expiry_slot;
+                entry.intent = entry.intent.to_repetition(expiry_slot);
             }
-            self.unsigned.pop_front();
+            if self.repetitions.pop_first().is_none() {
+                self.unsigned.pop_front();
+            }
         }
         (keys, trades, intent.unwrap_or_default())
     }
 
-    /// Returns the submissions of expired batches to the front of the queue.
-    pub fn restore_unsigned(&mut self, keys: &[EntryKey]) {
-        for &key in keys.iter().rev() {
-            self.unsigned.push_front(key);
+    /// Queues a submission that has been in a batch, unless it has been resolved.
+    pub fn enqueue_repetition(&mut self, key: EntryKey) {
+        if let Some(entry) = self.entries.get(key) {
+            self.repetitions.insert((entry.intent, entry.sequence), key);
         }
     }
 
@@ -363,11 +357,8 @@ impl<R> Tracker<R> {
         for (key, outcome) in ambiguous {
             let entry = &mut self.entries[key];
             entry.has_repeated_mismatch |= outcome == Outcome::Mismatch;
-            if matches!(outcome, Outcome::Mismatch | Outcome::QuotaExceeded) {
-                entry.keep_replacement_order();
-            }
             if std::mem::replace(&mut entry.state, State::Unexecuted) == State::Executed {
-                self.unsigned.push_back(key);
+                self.enqueue_repetition(key);
             }
         }
     }
@@ -401,7 +392,7 @@ impl<R> Tracker<R> {
             updates.add_answer(&entry.queued.recipient);
             // A `Mismatch` may be another process's, or be caused by its later replacement.
             let may_have_other_cause = result.outcome == Outcome::Mismatch
-                && (has_foreign_batch || entry.queued.intent == Intent::Replace);
+                && (has_foreign_batch || entry.queued.intent.is_correction());
             let needs_pending_terms = entry.queued.intent != Intent::Withdraw
                 && (may_have_other_cause || may_hide_pending(result, self.signer));
             let result = ResultHandle::new(block.clone(), index);
@@ -429,14 +420,14 @@ impl<R> Tracker<R> {
         let Some(entry) = self.entries.get(key) else { return };
         let is_corrected = |(_, other): &(EntryKey, &Entry<R>)| {
             other.sequence < entry.sequence
-                && (&other.queued.trade, other.queued.intent)
-                    != (&entry.queued.trade, entry.queued.intent)
+                && (&other.queued.trade, other.queued.intent.to_original())
+                    != (&entry.queued.trade, entry.queued.intent.to_original())
         };
         let corrected = Vec::from_iter(
             self.iter_entries(&entry.queued.trade).filter(is_corrected).map(|(key, _)| key),
         );
         let must_wait = corrected.iter().any(|&key| self.entries[key].state == State::Unexecuted);
-        let needs_time = entry.queued.intent == Intent::Replace
+        let needs_time = entry.queued.intent.is_correction()
             && (!self.has_second_block || self.is_synchronizing);
         corrected.into_iter().for_each(|key| self.mark_corrected(key));
         if must_wait || needs_time { self.deferred.push(key) } else { self.unsigned.push_back(key) }

@@ -8,7 +8,6 @@ use hinterland_client_core::clock::get_slot_time;
 use hinterland_client_core::dispatcher::{Dispatcher, Request, RequestId};
 use hinterland_client_core::limits::MAX_SMALL_BODY_BYTES;
 use hinterland_client_core::router::Reply;
-use hinterland_types::Intent;
 use hinterland_types::Name;
 use hinterland_types::Token;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -88,7 +87,7 @@ pub(crate) async fn run_driver(
             is_ready.send_if_modified(|is_ready| !std::mem::replace(is_ready, true));
         }
         inbox.take_trades(&mut trades);
-        if !has_replacement && trades.iter().any(|queued| queued.intent == Intent::Replace) {
+        if !has_replacement && trades.iter().any(|queued| queued.intent.is_correction()) {
             has_replacement = true;
             dispatcher.tracker.set_synchronizing(true);
             let reader = reader.clone();

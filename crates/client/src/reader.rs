@@ -221,6 +221,11 @@ impl ChainReader {
         &self.0.feed_progress
     }
 
+    /// Returns a time that the chain has reached, or the system's time before the first block.
+    pub fn get_chain_time(&self) -> Timestamp {
+        Timestamp(0) + self.read_clock().lower_bound
+    }
+
     pub(crate) fn read_clock(&self) -> Now {
         let system_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.lock_clock().read_at(Instant::now(), system_time)

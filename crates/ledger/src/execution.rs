@@ -110,7 +110,7 @@ pub(crate) fn execute_block(
     let is_supported = |intent| match intent {
         Intent::Confirm => true,
         Intent::Replace | Intent::Withdraw => rules.has_intents,
-        Intent::Repeat(_) => rules.has_repeat_intent,
+        Intent::RepeatReplace(_) | Intent::RepeatConfirm(_) => rules.has_repeat_intents,
     };
     if !batches.iter().all(|batch| is_supported(batch.intent())) {
         return Err(InvalidBlock::UnsupportedIntent { rules_version });

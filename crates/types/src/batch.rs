@@ -21,6 +21,8 @@ pub const MAX_BATCH_CONFIRMATIONS: usize = 1_000;
 pub const MAX_BATCH_BYTES: usize = 128 * 1024;
 /// How far the start of a batch's `expiry_slot` may be after the block that executes the batch.
 pub const MAX_BATCH_LIFETIME: Duration = Duration::from_secs(60);
+/// The lifetime that the libraries give to every batch, so that `expiry_slot` orders them.
+pub const BATCH_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -44,7 +46,7 @@ impl BatchContent {
 }
 
 /// What the signer of a batch does with each of its trades.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Intent {
     /// Confirms the terms, unless the signer's pending confirmation has other terms.
@@ -54,12 +56,15 @@ pub enum Intent {
     Replace,
     /// Withdraws the signer's pending confirmation of the terms, permanently.
     Withdraw,
-    /// Repeats a replacement whose batch had this `expiry_slot`. It keeps that place among the
-    /// replacements, and so cannot undo a later one.
-    Repeat(Slot),
+    /// Repeats a `Replace` whose first batch had this `expiry_slot`. It replaces only terms that
+    /// were submitted no later than that batch.
+    RepeatReplace(Slot),
+    /// Repeats a `Confirm` whose first batch had this `expiry_slot`, so that it does not count as
+    /// later than a replacement that was submitted in between.
+    RepeatConfirm(Slot),
 }
 
-/// It omits `Repeat`, because generated clients cannot decode a choice of strings and an object.
+/// It omits the repetitions, because generated clients cannot decode a choice of strings and an object.
 #[cfg(feature = "openapi")]
 impl utoipa::PartialSchema for Intent {
     fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
@@ -80,7 +85,30 @@ impl Intent {
     }
 
     pub fn is_correction(self) -> bool {
-        matches!(self, Self::Replace | Self::Repeat(_))
+        self.to_original() == Self::Replace
+    }
+
+    pub fn is_repetition(self) -> bool {
+        self.to_original() != self
+    }
+
+    /// Returns the intent of the first batch.
+    #[inline]
+    pub fn to_original(self) -> Self {
+        match self {
+            Self::RepeatReplace(_) => Self::Replace,
+            Self::RepeatConfirm(_) => Self::Confirm,
+            _ => self,
+        }
+    }
+
+    /// Returns the intent of the batches that follow one with this intent and `expiry_slot`.
+    pub fn to_repetition(self, expiry_slot: Slot) -> Self {
+        match self {
+            Self::Replace => Self::RepeatReplace(expiry_slot),
+            Self::Confirm => Self::RepeatConfirm(expiry_slot),
+            _ => self,
+        }
     }
 
     /// Returns false if `refusal` can only be the outcome of another intent.
@@ -100,7 +128,8 @@ impl Intent {
             Self::Confirm => Vec::new(),
             Self::Replace => vec![1],
             Self::Withdraw => vec![2],
-            Self::Repeat(first_expiry) => encode(&(3u8, first_expiry)),
+            Self::RepeatReplace(first_expiry) => encode(&(3u8, first_expiry)),
+            Self::RepeatConfirm(first_expiry) => encode(&(4u8, first_expiry)),
         }
     }
 
@@ -109,7 +138,8 @@ impl Intent {
             [] => Some(Self::Confirm),
             [1] => Some(Self::Replace),
             [2] => Some(Self::Withdraw),
-            [3, slot @ ..] => Some(Self::Repeat(Slot(u64::from_le_bytes(slot.try_into().ok()?)))),
+            [3, slot @ ..] => borsh::from_slice(slot).ok().map(Self::RepeatReplace),
+            [4, slot @ ..] => borsh::from_slice(slot).ok().map(Self::RepeatConfirm),
             _ => None,
         }
     }
@@ -254,12 +284,12 @@ impl Batch {
         self.signer
     }
 
+    /// Returns the `expiry_slot` of the first attempt, by which the ledger orders a signer's batches.
     #[inline]
-    /// Returns the slot by which the ledger orders it among the replacements of one confirmation.
-    pub fn get_replacement_order(&self) -> Slot {
+    pub fn get_first_expiry(&self) -> Slot {
         match self.intent {
-            Intent::Repeat(first_expiry) => first_expiry.min(self.expiry_slot()),
-            _ => self.expiry_slot(),
+            Intent::RepeatReplace(slot) | Intent::RepeatConfirm(slot) => slot.min(self.expiry_slot),
+            _ => self.expiry_slot,
         }
     }
 
@@ -306,9 +336,10 @@ impl Batch {
         BatchContent { signer, nonce, expiry_slot, trades }
     }
 
-    /// Returns an unsigned batch that confirms the trades at `trade_indexes`, with a nonce of zeros.
+    /// Returns an unsigned batch that confirms the trades at `trade_indexes`, with a nonce of zeros
+    /// and the same first expiry.
     pub fn copy_trades(&self, trade_indexes: &[usize]) -> Self {
-        let mut content = encode(&(self.signer, Nonce::ZERO, self.expiry_slot));
+        let mut content = encode(&(self.signer, Nonce::ZERO, self.get_first_expiry()));
         let trades = trade_indexes.iter().map(|&index| self.get_trade(index));
         let trades = append_packed_trades(&mut content, trades);
         // A copy, because an allocator may keep the spare capacity of a vector that shrinks.

@@ -50,7 +50,7 @@ impl RulesVersion {
         Rules {
             version: self,
             has_intents: from_v2,
-            has_repeat_intent: from_v4,
+            has_repeat_intents: from_v4,
             has_settings: from_v2,
             records_mismatches: from_v2,
             holds_expiry_after_outage: from_v2,
@@ -88,7 +88,7 @@ pub struct Rules {
     pub version: RulesVersion,
     /// A batch may replace or withdraw. Otherwise `confirm` acts as `replace`.
     pub has_intents: bool,
-    pub has_repeat_intent: bool,
+    pub has_repeat_intents: bool,
     /// Transactions change the settings, and `state_root` covers them, the version, the corrections
     /// and the hold.
     pub has_settings: bool,

@@ -111,7 +111,6 @@ impl<R> Tracker<R> {
             return updates.add_resolution(self.remove_entry(key), Resolution::Refused(result));
         }
         entry.state = State::OverQuota;
-        entry.keep_replacement_order();
         updates.add_over_quota(&entry.queued.recipient);
         self.quota.first_refusal_height.get_or_insert(result.height());
         let (block, index) = result.get_source();
@@ -142,7 +141,7 @@ impl<R> Tracker<R> {
         // The last read of the open items decides about all waiting submissions.
         let retry_count = if is_overdue { 0 } else { RETRIES_PER_RELEASE * final_count };
         let oldest = Vec::from_iter(self.quota.waiting.values().take(retry_count).map(|w| w.0));
-        oldest.into_iter().rev().for_each(|key| self.retry_entry(key));
+        oldest.into_iter().for_each(|key| self.retry_entry(key));
         if self.quota.waiting.len() == self.entries.len() {
             self.refuse_waiting(updates);
         }
@@ -175,6 +174,7 @@ impl<R> Tracker<R> {
     fn request_open_items(&mut self, is_overdue: bool) {
         let quota = &mut self.quota;
         let is_due = self.unsigned.is_empty()
+            && self.repetitions.is_empty()
             && quota.time_without_progress >= FIRST_CHECK_DELAY.max(2 * quota.checked_at);
         if (is_due || is_overdue) && !quota.is_checking && quota.first_refusal_height.is_some() {
             (quota.is_checking, quota.checked_at) = (true, quota.time_without_progress);
@@ -196,14 +196,13 @@ impl<R> Tracker<R> {
         }
     }
 
-    /// A retry precedes the new submissions, which would otherwise take the released quota.
     fn retry_entry(&mut self, key: EntryKey) {
         let entry = &mut self.entries[key];
         if !entry.is_corrected {
             entry.state = State::Unexecuted;
             self.quota.waiting.remove(&entry.sequence);
             self.quota.retried.push(key);
-            self.unsigned.push_front(key);
+            self.enqueue_repetition(key);
         }
     }
 

@@ -170,8 +170,9 @@ impl Queue {
         }
         let first_batches =
             batches.iter().take(MAX_PROMOTION_DISTANCE).map(|queued| &*queued.batch);
-        let index =
-            first_batches.take_while(|batch| batch.intent().is_confirm()).position(is_preferred);
+        let index = first_batches
+            .take_while(|batch| batch.intent().to_original().is_confirm())
+            .position(is_preferred);
         if let Some(queued) = index.and_then(|index| batches.remove(index)) {
             batches.push_front(queued);
         }

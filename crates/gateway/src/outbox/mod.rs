@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use hinterland_client::{ChainReader, Client};
 use hinterland_types::{
-    Height, Intent, MAX_BATCH_LIFETIME, Name, ResultLocation, Timestamp, Trade, TradeIdentity,
+    BATCH_LIFETIME, Height, Intent, Name, ResultLocation, Timestamp, Trade, TradeIdentity,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -100,13 +100,12 @@ impl Outbox {
             .with_context(|| format!("cannot use {}", path.display()))?;
         reopen_abandoned_submissions(&mut store, &reader).await?;
 
-        // The client library signs batches for half of the maximum lifetime.
         let block_interval = reader.chain().parameters().block_interval();
-        let recovery_end = Instant::now() + MAX_BATCH_LIFETIME / 2 + block_interval + EXPIRY_MARGIN;
+        let recovery_end = Instant::now() + BATCH_LIFETIME + block_interval + EXPIRY_MARGIN;
         let retention_reader = reader.clone();
         let is_retained =
             move |trade: &Trade| retention_reader.is_retained_at(trade, Timestamp::now());
-        let mut sequencer = Sequencer::new(recovery_end, is_retained);
+        let mut sequencer = Sequencer::new(reader.chain(), recovery_end, is_retained);
         store.visit_open_submissions(|submission| {
             let history = store.list_history(&submission.trade.to_identity())?;
             sequencer.recover_submission(&submission, &history);

@@ -3,21 +3,24 @@
 //! An identity has at most one submission that is sent and not executed. Of those that wait, the
 //! latest intention goes first: a withdrawal, or else the last replacement. Terms that the member has
 //! corrected are therefore never sent again, whatever a restart or a restore has left open.
+//!
+//! Each submission is sent as the repetition of a batch that was signed at its acceptance, so it
+//! cannot replace what another process with the same key has submitted since.
 
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hinterland_client::ResultHandle;
-use hinterland_types::{IdentityDigest, Intent, ResultLocation, Slot, Trade};
+use hinterland_types::{
+    BATCH_LIFETIME, Chain, IdentityDigest, Intent, ResultLocation, Slot, Trade,
+};
 
 use super::submission::{Status, Submission, SubmissionId, find_overtaken_status};
-
-/// The outbox does not store the expiry of a replacement, so its repetition precedes every other one.
-const REPETITION: Intent = Intent::Repeat(Slot(0));
 
 /// The client library retries while one of its own results can release quota. After that, the
 /// outbox retries at this interval until the gate closes.
@@ -82,8 +85,9 @@ struct Entry {
     is_provisional: bool,
     /// Whether a later submission of the identity has other terms or another intent.
     is_corrected: bool,
-    /// Whether it has executed or a later correction has, so that it must not replace anything.
-    has_had_turn: bool,
+    /// The `expiry_slot` of a batch that was signed at its acceptance. It is 0 once a later correction
+    /// has executed, which may have been accepted in the same slot.
+    first_expiry: Slot,
     /// Set by a later correction, even if the ledger refuses that.
     overtaken_status: Option<Status>,
     /// The submission whose terms a withdrawal currently names.
@@ -104,6 +108,7 @@ impl Entry {
 }
 
 pub struct Sequencer {
+    chain: Arc<Chain>,
     entries: HashMap<SubmissionId, Box<Entry>>,
     /// In increasing order.
     ids_by_identity: HashMap<IdentityDigest, Vec<SubmissionId>>,
@@ -119,10 +124,12 @@ pub struct Sequencer {
 
 impl Sequencer {
     pub fn new(
+        chain: Arc<Chain>,
         recovery_end: Instant,
         is_retained: impl Fn(&Trade) -> bool + Send + 'static,
     ) -> Self {
         Self {
+            chain,
             entries: HashMap::default(),
             ids_by_identity: HashMap::default(),
             changed_identities: Vec::new(),
@@ -185,7 +192,7 @@ impl Sequencer {
             is_recovered: false,
             is_provisional: false,
             is_corrected: false,
-            has_had_turn: submission.status == Status::Pending,
+            first_expiry: self.chain.get_slot_at(submission.accepted_at.0 + BATCH_LIFETIME),
             overtaken_status: None,
             terms_id: id,
         };
@@ -207,7 +214,6 @@ impl Sequencer {
             self.set_state(id, State::Executed);
             return self.resolve_corrected(id, Status::Superseded, None);
         }
-        entry.has_had_turn |= status == Status::QuotaExceeded;
         let Entry { intent, is_provisional, is_corrected, is_recovered, overtaken_status, .. } =
             **entry;
         if status == Status::Mismatch && intent == Intent::Withdraw && self.select_other_terms(id) {
@@ -268,11 +274,10 @@ impl Sequencer {
         let entry = self.entries.get_mut(&id)?;
         entry.state = State::Sent;
         entry.is_provisional = has_recovered && now < self.recovery_end;
-        let is_repetition = entry.intent == Intent::Replace && entry.has_had_turn;
         Some(Dispatch {
             id,
             trade: entry.trade.clone(),
-            intent: if is_repetition { REPETITION } else { entry.intent },
+            intent: entry.intent.to_repetition(entry.first_expiry),
             needs_screening: entry.intent != Intent::Withdraw && !entry.allow_id_reuse,
             // Terms whose gate has long closed cannot settle, and sending them finds their result.
             overtaken_status: entry.overtaken_status.filter(|_| (self.is_retained)(&entry.trade)),
@@ -321,7 +326,7 @@ impl Sequencer {
                     self.resolve_entry(earlier_id, status, result.clone())
                 }
                 // It may have had its own result before the identity became free.
-                _ => self.entries.get_mut(&earlier_id).expect("it is open").has_had_turn = true,
+                _ => self.entries.get_mut(&earlier_id).expect("it is open").first_expiry = Slot(0),
             }
         }
     }

@@ -65,8 +65,8 @@ impl Store {
         trade: Trade,
         intent: Intent,
         options: RequestOptions,
+        accepted_at: Timestamp,
     ) -> Result<Submission> {
-        let accepted_at = Timestamp::now();
         let intent_name = INTENT_NAMES.iter().find(|(other, _)| *other == intent).map(|i| i.1);
         let mut statement = self.0.prepare_cached(
             "INSERT INTO submissions (identity_hash, trade, intent, allow_id_reuse, \

@@ -47,7 +47,8 @@ pub(crate) struct RefusedTerms {
 pub(crate) struct CorrectionHistory {
     /// The latest `delivery_start` of the replaced or refused terms that have no tombstone.
     pub latest_delivery: QuarterHour,
-    /// The greatest `expiry_slot` of the batches that stored a confirmation with the intent `replace`.
+    /// The greatest first expiry of the replacements that executed, and of the confirmations that an
+    /// older repetition of their terms has succeeded.
     pub replacement_expiry: Slot,
 }
 

@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use hinterland_types::merkle::LeafHasher;
-use hinterland_types::{Batch, Hash, Height, IdentityDigest, QuarterHour};
+use hinterland_types::{Batch, Hash, Height, IdentityDigest, QuarterHour, Slot};
 
 use super::group::{BatchOrigin, PendingGroup, TradeSet};
 use super::level::Levels;
@@ -98,6 +98,17 @@ impl<'a> PendingDraft<'a> {
     #[inline(always)]
     pub fn find_confirmation(&self, identity_index: usize) -> Option<PendingRef<'_>> {
         self.current[identity_index].map(|index| self.get_confirmation(index))
+    }
+
+    /// Returns the first expiry of the batch that has stored the identity's confirmation.
+    pub fn find_first_expiry(&self, identity_index: usize) -> Option<Slot> {
+        Some(match self.current[identity_index]? {
+            PendingIndex::Inherited(index) => {
+                let key = self.levels.get_record(index).origin.get_key();
+                self.parent.trie.find_entry(key)?.get_group().get_first_expiry()
+            }
+            PendingIndex::Added(index) => self.added[index as usize].batch.get_first_expiry(),
+        })
     }
 
     #[inline(always)]

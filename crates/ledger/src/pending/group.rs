@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, LeafKind};
 use hinterland_types::{
     Batch, Confirmation, Hash, Height, MAX_BATCH_CONFIRMATIONS, Name, OpenItemCursor, QuarterHour,
-    encode,
+    Slot, encode,
 };
 
 use super::{PendingRecord, count_quota_units};
@@ -142,6 +142,10 @@ impl PendingGroup {
 
     pub fn earliest_delivery(&self) -> QuarterHour {
         self.earliest.0
+    }
+
+    pub fn get_first_expiry(&self) -> Slot {
+        self.batch.get_first_expiry()
     }
 
     pub fn count_pending(&self) -> usize {

@@ -307,6 +307,38 @@ fn a_delayed_replacement_does_not_revert_a_later_one() {
 }
 
 #[test]
+fn a_repeated_replacement_yields_only_to_terms_that_were_first_signed_later() {
+    let (repeat_confirm, repeat_replace) =
+        (|slot| Intent::RepeatConfirm(Slot(slot)), |slot| Intent::RepeatReplace(Slot(slot)));
+    // Each case has the intents and expiries of the confirmations that precede the replacement.
+    let cases: [(&[(Intent, u64)], _, _); 6] = [
+        (&[(Confirm, 61)], repeat_replace(60), Mismatch),
+        (&[(Confirm, 60)], repeat_replace(60), Pending),
+        (&[(Confirm, 100)], Replace, Pending),
+        (&[(repeat_confirm(59), 70)], repeat_replace(60), Pending),
+        (&[(repeat_confirm(61), 70)], repeat_replace(60), Mismatch),
+        (&[(Confirm, 61), (repeat_confirm(59), 70)], repeat_replace(60), Mismatch),
+    ];
+    for (confirmations, intent, expected) in cases {
+        let mut harness = Harness::default();
+        let (old, new) = &create_variants(&harness);
+        // The other trades settle, so that the group of `old` is compacted.
+        for (index, &(intent, expiry_slot)) in confirmations.iter().enumerate() {
+            let others = harness.create_trades(&format!("other-{index}"), 8);
+            let trades = [&others[..], std::slice::from_ref(old)].concat();
+            let content = harness.sign_batches(0, expiry_slot, &trades)[0].to_content();
+            let key = &harness.fixture.member_keys[&content.signer];
+            let batch = Batch::sign_with_intent(&harness.fixture.chain, key, content, intent);
+            let batches = [vec![Arc::new(batch)], harness.sign_batches(1, 60, &others)].concat();
+            harness.append_block(1 + index as u64, &batches);
+        }
+        let batch = harness.sign_intent(80, (0, intent, new));
+        let outcomes = harness.append_block(3, &[batch]).tree.results().outcomes.clone();
+        assert_eq!(outcomes, [expected], "{confirmations:?}, {intent:?}");
+    }
+}
+
+#[test]
 fn a_later_delivery_that_only_got_mismatch_does_not_delay_the_reuse_of_the_identity() {
     let (later, first) = &create_late_and_corrected(&Harness::default());
     for early_signer in [0, 1] {

@@ -62,6 +62,8 @@ struct Model {
     refused: BTreeMap<TradeIdentity, Trade>,
     /// A replacement's latest expiry since an identity became pending.
     corrections: BTreeMap<TradeIdentity, Slot>,
+    /// The first expiry of the batch that has stored an identity's pending confirmation.
+    pending_expiries: BTreeMap<TradeIdentity, Slot>,
     /// The terms that were stored or refused since the identity's last result, with `refuses_replace`.
     candidates: BTreeMap<TradeIdentity, HashMap<Trade, bool>>,
     /// The candidates of all results, and the terms that got `conflict`.
@@ -82,6 +84,8 @@ impl Model {
         location: ResultLocation,
     ) -> Outcome {
         let identity = trade.to_identity();
+        let is_repetition = matches!(intent, Intent::RepeatReplace(_));
+        let intent = if let Intent::RepeatConfirm(_) = intent { Intent::Confirm } else { intent };
         let mut is_suspended = false;
         if let Some((earlier, location)) = self.results.get(&identity)
             && self.expiry_clock.time < get_gate_closure(earlier) + HOUR_MS
@@ -123,7 +127,8 @@ impl Model {
             return Outcome::Suspended;
         }
         let is_held = pending.is_some_and(|pending| now >= get_gate_closure(&pending.trade));
-        let is_overtaken = self.corrections.get(&identity).is_some_and(|&c| expiry_slot < c);
+        let is_overtaken = self.corrections.get(&identity).is_some_and(|&c| expiry_slot < c)
+            || (is_repetition && own.is_some() && expiry_slot < self.pending_expiries[&identity]);
         if is_held || ((intent == Intent::Confirm || is_overtaken) && differs_from_own) {
             if own.is_none() && trade.has_party(submitter) {
                 self.refused.insert(identity, trade.clone());
@@ -153,6 +158,7 @@ impl Model {
         self.pending.remove(&identity);
         self.refused.remove(&identity);
         self.corrections.remove(&identity);
+        self.pending_expiries.remove(&identity);
         for (terms, refuses_replace) in self.candidates.remove(&identity).unwrap_or_default() {
             *self.superseded.entry(terms).or_default() |= refuses_replace;
         }
@@ -197,7 +203,9 @@ impl Model {
         );
         for (batch, &outcome) in block.batches().iter().zip(&results.outcomes) {
             let expiry_slot = match batch.intent() {
-                Intent::Repeat(first_expiry) => first_expiry.min(batch.expiry_slot()),
+                Intent::RepeatReplace(slot) | Intent::RepeatConfirm(slot) => {
+                    slot.min(batch.expiry_slot())
+                }
                 _ => batch.expiry_slot(),
             };
             let submitter = (batch.signer(), batch.intent(), expiry_slot);
@@ -208,10 +216,16 @@ impl Model {
                 "{trade:?}"
             );
             let trade = trade.to_trade();
-            let is_correction = matches!(batch.intent(), Intent::Replace | Intent::Repeat(_));
-            if outcome == Outcome::Pending && is_correction {
+            let is_correction =
+                matches!(batch.intent(), Intent::Replace | Intent::RepeatReplace(_));
+            if outcome == Outcome::Pending {
+                let previous = self.pending_expiries.insert(trade.to_identity(), expiry_slot);
+                let is_repetition =
+                    matches!(batch.intent(), Intent::RepeatReplace(_) | Intent::RepeatConfirm(_));
+                let newer = previous.filter(|&slot| is_repetition && slot > expiry_slot);
                 let expiry = self.corrections.entry(trade.to_identity()).or_insert(Slot(0));
-                *expiry = expiry_slot.max(*expiry);
+                *expiry =
+                    newer.or(is_correction.then_some(expiry_slot)).unwrap_or(Slot(0)).max(*expiry);
             }
             let pending = self.pending.get(&trade.to_identity());
             let is_overdue = pending.is_some_and(|p| now >= get_gate_closure(&p.trade) + HOUR_MS);
@@ -379,7 +393,8 @@ pub fn run_traffic(
                 Intent::Replace,
                 Intent::Confirm,
                 Intent::Withdraw,
-                Intent::Repeat(Slot(slot + history.len() as u64 % 100)),
+                Intent::RepeatReplace(Slot(slot + history.len() as u64 % 100)),
+                Intent::RepeatConfirm(Slot(slot + history.len() as u64 % 100)),
             ];
             let entry = (signer, intents[history.len() % intents.len()], &trade);
             batches.push(harness.sign_intent(slot + random.random_range(0..=120), entry));

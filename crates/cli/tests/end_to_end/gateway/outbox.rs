@@ -49,6 +49,30 @@ fn requests_from_an_outage_take_effect_in_order_after_a_kill() {
 }
 
 #[test]
+fn a_restart_keeps_the_order_of_a_replacement_and_the_submissions_of_another_process() {
+    let workspace = start_small_devnet();
+    let submit_terms = |trade_id| {
+        workspace.write_trades("trades.csv", &[(trade_id, "60")]);
+        let command = "submit --dir net --as utility-000 --receipts out --timeout-s 3 trades.csv";
+        assert_eq!(workspace.run_command(command, 1).list_results(), ["pending"]);
+    };
+    submit_terms("earlier");
+    let buyer = Gateway::start(&workspace, "utility-000", "");
+    let nodes = workspace.list_node_names().join(" ");
+    kill_nodes(&workspace, &nodes);
+    for trade_id in ["earlier", "later"] {
+        buyer.api.send_request("PUT", "/v1/trades?wait=accepted", &create_trade(trade_id, "50"), 202);
+    }
+    drop(buyer);
+
+    start_nodes(&workspace, &nodes);
+    wait_until_healthy(&workspace);
+    submit_terms("later");
+    let buyer = Gateway::start(&workspace, "utility-000", "");
+    buyer.api.wait_for_statuses(&["pending", "superseded"]);
+}
+
+#[test]
 fn corrected_terms_do_not_settle_after_the_correction_is_refused() {
     let workspace = start_small_devnet();
     let [buyer, seller] = ["utility-000", "utility-001"].map(|n| Gateway::start(&workspace, n, ""));

@@ -25,9 +25,13 @@ fn submit_replacement(harness: &mut Harness) {
 
 /// Returns the correction, which expires one slot after the client's replacement.
 fn sign_later_correction(harness: &mut Harness) -> Arc<Batch> {
+    sign_later_terms(harness, Intent::Replace)
+}
+
+fn sign_later_terms(harness: &mut Harness, intent: Intent) -> Arc<Batch> {
     harness.run_until(1_500);
     let expiry_slot = Slot::next(harness.sent[0].batch.expiry_slot());
-    sign_other_terms(harness, expiry_slot, Intent::Replace)
+    sign_other_terms(harness, expiry_slot, intent)
 }
 
 fn sign_other_terms(harness: &Harness, expiry_slot: Slot, intent: Intent) -> Arc<Batch> {
@@ -45,15 +49,48 @@ fn assert_superseded(harness: &Harness) {
 
 #[test]
 fn a_retry_after_quota_exceeded_leaves_the_correction() {
+    for later_intent in [Intent::Confirm, Intent::Replace] {
+        let mut harness = create_harness();
+        let other = harness.create_trade("other", 100);
+        harness.submit_trade(other.clone(), 0);
+        submit_replacement(&mut harness);
+        let correction = sign_later_terms(&mut harness, later_intent);
+        harness.execute_sent_batches(3, &[]);
+        harness.finalize_block(8, &[harness.sign_as_seller(other), correction]);
+        harness.execute_sent_batches(9, &[]);
+        assert_superseded(&harness);
+    }
+}
+
+#[test]
+fn a_retry_after_the_batch_has_expired_leaves_the_correction() {
+    for later_intent in [Intent::Confirm, Intent::Replace] {
+        let mut harness = create_harness();
+        submit_replacement(&mut harness);
+        let correction = sign_later_terms(&mut harness, later_intent);
+        let expiry_slot = harness.sent[0].batch.expiry_slot().0;
+        harness.finalize_block(expiry_slot, &[correction]);
+        harness.sent.clear();
+        harness.run_until(expiry_slot * 500 + 1_000);
+        harness.execute_sent_batches(expiry_slot + 3, &[]);
+        assert_superseded(&harness);
+    }
+}
+
+#[test]
+fn the_retry_of_an_earlier_confirmation_yields_to_the_retry_of_its_correction() {
     let mut harness = create_harness();
     let other = harness.create_trade("other", 100);
     harness.submit_trade(other.clone(), 0);
-    submit_replacement(&mut harness);
-    let correction = sign_later_correction(&mut harness);
+    harness.submit_trade(harness.create_trade("x", 50), 1);
+    let correction_expiry = sign_later_correction(&mut harness).expiry_slot();
     harness.execute_sent_batches(3, &[]);
-    harness.finalize_block(8, &[harness.sign_as_seller(other), correction]);
+    harness.run_until(4_000);
+    harness.finalize_block(8, &[harness.sign_as_seller(other)]);
     harness.execute_sent_batches(9, &[]);
-    assert_superseded(&harness);
+    let retry = sign_other_terms(&harness, Slot(80), Intent::RepeatReplace(correction_expiry));
+    harness.finalize_block(10, &[retry, harness.sign_as_seller(harness.create_trade("x", 60))]);
+    assert_eq!(harness.resolutions[&1].outcome(), hinterland_types::Outcome::Conflict);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use hinterland_types::Intent::{Confirm, Replace, Withdraw};
 use hinterland_types::testing::Fixture;
-use hinterland_types::{DateTime, Price, Timestamp};
+use hinterland_types::{DateTime, Price};
 
 use super::Status::*;
 use super::*;
@@ -9,6 +9,9 @@ use crate::outbox::submission::{RequestOptions, find_repeated_index};
 const RECOVERY_DURATION: Duration = Duration::from_secs(35);
 /// The ledger no longer retains the result of terms with this price.
 const OLD_PRICE: i64 = 99;
+const ACCEPTANCE_SLOT: u64 = 7;
+/// The slot that starts 30 s after [`ACCEPTANCE_SLOT`].
+const FIRST_EXPIRY: Slot = Slot(ACCEPTANCE_SLOT + 60);
 
 /// All submissions have one identity, and the price stands for the terms.
 fn create_history(requests: &[(Intent, i64, Status)]) -> Vec<Submission> {
@@ -21,7 +24,7 @@ fn create_history(requests: &[(Intent, i64, Status)]) -> Vec<Submission> {
         was_executed: status == Pending,
         intent,
         trade: Trade { price_per_mwh: Price(price), ..trade.clone() },
-        accepted_at: DateTime(Timestamp(0)),
+        accepted_at: DateTime(Fixture::default().chain.get_slot_start(Slot(ACCEPTANCE_SLOT))),
         options: RequestOptions::default(),
     };
     requests.iter().zip(1..).map(create_submission).collect()
@@ -37,7 +40,8 @@ impl Harness {
     fn recover(requests: &[(Intent, i64, Status)]) -> Self {
         let now = Instant::now();
         let is_retained = |trade: &Trade| trade.price_per_mwh.0 != OLD_PRICE;
-        let mut sequencer = Sequencer::new(now + RECOVERY_DURATION, is_retained);
+        let mut sequencer =
+            Sequencer::new(Fixture::default().chain, now + RECOVERY_DURATION, is_retained);
         let history = create_history(requests);
         for submission in history.iter().filter(|submission| submission.status.is_open()) {
             sequencer.recover_submission(submission, &history);
@@ -56,11 +60,14 @@ impl Harness {
         self.sequencer.handle_timers(self.now);
     }
 
+    /// Expects `Confirm` and `Replace` as repetitions with [`FIRST_EXPIRY`].
     #[track_caller]
     fn assert_sends(&mut self, expected: &[(SubmissionId, Intent, i64)]) {
         let dispatches = self.sequencer.take_dispatches(self.now).into_iter();
         let actual = Vec::from_iter(dispatches.map(|d| (d.id, d.intent, d.trade.price_per_mwh.0)));
-        assert_eq!(actual, expected);
+        let expected =
+            expected.iter().map(|&(id, i, price)| (id, i.to_repetition(FIRST_EXPIRY), price));
+        assert_eq!(actual, Vec::from_iter(expected));
     }
 
     #[track_caller]
@@ -104,7 +111,7 @@ fn a_refused_replacement_leaves_the_earlier_terms_open() {
     harness.advance_time(RECOVERY_DURATION);
     harness.assert_sends(&[(2, Replace, 2)]);
     harness.answer_with(2, OutsideLimits).assert_changes(&[(2, OutsideLimits)]);
-    harness.assert_sends(&[(1, super::REPETITION, 1)]);
+    harness.assert_sends(&[(1, Replace, 1)]);
 }
 
 #[test]
@@ -160,7 +167,7 @@ fn a_withdrawal_finds_the_pending_terms_behind_an_unsent_replacement() {
 fn terms_past_their_retention_get_their_own_result() {
     let mut harness = Harness::recover(&[(Replace, OLD_PRICE, Accepted), (Replace, 2, Accepted)]);
     harness.assert_sends(&[(2, Replace, 2)]);
-    harness.answer_with(2, Pending).assert_sends(&[(1, super::REPETITION, OLD_PRICE)]);
+    harness.answer_with(2, Pending).assert_sends(&[(1, Intent::RepeatReplace(Slot(0)), OLD_PRICE)]);
     harness.answer_with(1, Settled).assert_changes(&[(2, Pending), (1, Settled)]);
 }
 
