@@ -80,7 +80,6 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | A node that waits for a change of the nodes dials its peers four times a second. Six raised each member's CPU use from 2% to 11% of a core | One run by a tester (a model) |
 | The CPU time of a search is not charged to its member | Reading |
 | `submit` of 1,000,000 rows misses its aims of 6 s and 256 MiB. Pending rows still take about 1 kB each | [Busy machine](clients/large-files.md) |
-| A waiting replacement overwrites a later plain confirmation, and a gateway's replacement after a crash any later terms. Neither has a test | [Three runs by a tester (a model)](clients/repeated-replacements.md#a-plain-confirmation-has-no-order), and reading |
 | In one fault schedule that skips days, answers for trades beyond their gate arrived at about 450 per second, and 2,797 missed the timeout of `bench`. The cause is not known | One run by a tester (a model) |
 | Risk prices raise a validator's CPU time by 11.5% to 13%, against an aim of 10% | [Loopback](ledger/exposure.md) |
 | Each validator verifies every report of a restore, which takes 49 CPU seconds in all with 100 validators and grows with the square | [Loopback](protocol/watermark.md) |

@@ -23,7 +23,7 @@ cannot tell whose `mismatch` it sees. It repeats the replacement once, which und
 
 `repeat` costs nine suffix bytes and one entry of the `Rules` table.
 
-Two commands that overlap before either has executed, as during an outage of over 30 s, still have no defined order.
+Two commands that overlapped before either had executed, as during an outage of over 30 s, still had no defined order.
 
 ## A wrong label
 
@@ -31,8 +31,23 @@ Two commands that overlap before either has executed, as during an outage of ove
 whose gate has closed. The library knew the difference, but checked a `mismatch` only if the block had another process's batch. It now checks each `mismatch` of a
 replacement, and the command relabels only the rows that were pending.
 
-## A plain confirmation has no order
+## A plain confirmation had no order
 
-With the final design, a `submit --replace` that waits for quota still replaces the terms that a later plain `submit` has made pending, as a tester (a model) showed. The first design did not.
-It is a known issue. Both commands run at that time, each answer was true, and a delayed batch of the first has the same effect without any quota. To order a confirmation, the ledger
-would have to store its `expiry_slot` on the path of every trade, and the retries of confirmations would need the intent `repeat` too.
+With that design, a `submit --replace` that waited for quota still replaced the terms that a later plain `submit` had made pending, as a tester (a model) showed. A gateway that restarted before
+its answer could replace any later terms, because its outbox knew no expiry. We first left both as known issues, since we thought that the ledger would have to store an `expiry_slot` on the path of every trade.
+That was wrong: a pending group already holds its batch, and a compacted copy keeps the expiry.
+
+| Option | Result |
+|---|---|
+| Record a confirmation's expiry only if its identity has a tombstone | Free for ordinary trades, but wrong beyond the member's share of tombstones, which is 500 with 2,000 members. A gateway's unsent replacement leaves no tombstone |
+| Order a confirmation by the slot that executed it | A delayed confirmation would outrank its own correction |
+| Record the order of each retried confirmation in the corrections trie | A trie write per trade in an overload, which is the cost that once made a backlog feed itself |
+| Let every `replace` yield to a confirmation with a greater expiry | Breaks a program that confirms with a lifetime of 60 s and corrects with a shorter one |
+| **Read the order from the pending group, and only for a repetition** | Ordinary trades store and read nothing more. Confirmations need a repeating intent too, or the retry of the old terms would outrank the retry of their correction |
+
+The intents are now `repeat_replace` and `repeat_confirm`. The client core uses them for every batch after a submission's first, whatever the cause, which deleted the list of causes. That also
+orders two commands whose batches expire in an outage. Retries wait in a queue that is sorted by intent, because matches arrive in any order and would otherwise each need a batch.
+
+The gateway sends every submission as a repetition of a batch that was signed at its acceptance. Doing so only after a restart fails: the confirmation that a replacement waits for can be signed after the replacement was accepted, and would outrank it.
+
+What remains is the order of two first attempts that are both in flight. Neither command has an answer then, and a first `replace` wins whichever executes first.

@@ -49,7 +49,7 @@ class SignedBatch:
 def pack_trades(
     trades: Iterable[Trade], intent: Intent = Intent.CONFIRM, first_expiry_slot: int | None = None
 ) -> Iterator[PackedTrades]:
-    """Splits `trades`, in order, at the limits of a batch. With `first_expiry_slot`, the intent is `repeat`."""
+    """Splits `trades`, in order, at the limits of a batch. With `first_expiry_slot`, it is a `repeat_replace`."""
     suffix = intent.value if first_expiry_slot is None else b"\x03" + first_expiry_slot.to_bytes(8, "little")
     batch: list[Trade] = []
     name_refs: dict[str, bytes] = {}

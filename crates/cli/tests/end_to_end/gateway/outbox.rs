@@ -61,7 +61,12 @@ fn a_restart_keeps_the_order_of_a_replacement_and_the_submissions_of_another_pro
     let nodes = workspace.list_node_names().join(" ");
     kill_nodes(&workspace, &nodes);
     for trade_id in ["earlier", "later"] {
-        buyer.api.send_request("PUT", "/v1/trades?wait=accepted", &create_trade(trade_id, "50"), 202);
+        buyer.api.send_request(
+            "PUT",
+            "/v1/trades?wait=accepted",
+            &create_trade(trade_id, "50"),
+            202,
+        );
     }
     drop(buyer);
 
