@@ -9,7 +9,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | Defect | Test |
 |---|---|
 | A quorum of retired keys signs a block of another branch, which is a [limit of safety](../docs/concepts/promises.md#limits-of-safety) | `block_of_another_branch_does_not_verify…` |
-| Gaps, missed slots and waiting trades | See [limits of P5](../docs/concepts/promises.md#limits-of-p5) |
+| Gaps, missed slots and waiting trades | See [limits of P5](../docs/internals/time-bounds.md) |
 | Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `isolated_producer_ends_no_term…` |
 | A delayed catch-up | `node_catches_up_within_10_s_although_seven_peers…` |
 | A rerun on a slow link | `a_deadline_waits_for_the_original_results…`, `refusals_are_looked_up_if_the_open_items…` |

@@ -28,7 +28,7 @@ same inputs in both, so the change is final in both, and in the second nobody ma
 sends the file to no node until enough of the new `api_url`s answer, and the transaction expires. What it can skip is the check of the keys and peer ports, as for a missing `.next` file, and then
 running those nodes with their keys resumes the chain without loss.
 
-**The way out** is in [the manual](../../docs/guides/operators/operator.md#a-stalled-change). Validators dial the leaders and producers, so their keys vote from any address. With the keys lost, only a restore remains:
+**The way out** is in [the manual](../../docs/guides/operators/change-the-nodes.md#if-the-chain-stalls-after-the-change). Validators dial the leaders and producers, so their keys vote from any address. With the keys lost, only a restore remains:
 replacing the set outside the chain would let the operators alone finalize a second branch.
 
 **Tests.** `change_to_a_failed_validator_completes…` and `change_to_a_validator_whose_keys_are_lost…` take the two ways out on real processes. `a_change_waits_until_a_quorum_and_a_producer_hold_their_new_keys`, `a_removed_node_returns_only_with_new_keys` and

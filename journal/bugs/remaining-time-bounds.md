@@ -1,6 +1,6 @@
 # Where P5 and P6 still fail
 
-Found by reading, by a model, and reproduced in the simulator. [Promises](../../docs/concepts/promises.md#limits-of-p5) has the figures and the tests, which are expected to fail.
+Found by reading, by a model, and reproduced in the simulator. [Promises](../../docs/internals/time-bounds.md) has the figures and the tests, which are expected to fail.
 None of these cases affects safety. Unless an attempt is named, the entry is an argument and no fix was built.
 
 **Cost.** None of its own: these cases are open, and the linked entries have the costs of the partial fixes.

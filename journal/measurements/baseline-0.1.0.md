@@ -355,7 +355,7 @@ them; this has not run on separate machines.
 
 ## Commands on separate machines
 
-[Deploy](../../docs/guides/operators/deployment.md#a-test-network) a test network, and run:
+[Deploy](../../docs/reference/deployment.md#a-test-network) a test network, and run:
 
 ```sh
 hinterland bench --genesis net/genesis.json --tls-roots net/tls-root.pem --keys net/keys \

@@ -39,4 +39,4 @@ The attacks after a partition reach 3.2 s, so the model's 4.78 s has not been re
 
 We found no better rule for `Resume`. Any limit on skips that ends the attack on a slow network sooner also lets a faulty validator use up the honest standby's skips.
 
-[Promises](../../docs/concepts/promises.md#limits-of-p5) lists the limits that the model showed.
+[Promises](../../docs/internals/time-bounds.md) lists the limits that the model showed.

@@ -1,5 +1,5 @@
 //! What is derived from final blocks: a member's statement, and an auditor's export of the chain
-//! with its offline replay. `docs/guides/members/members.md` and `docs/guides/auditors/auditing.md` describe their use.
+//! with its offline replay. `docs/reference/reads.md` and `docs/reference/files.md` describe their use.
 
 mod audit;
 mod cash_statement;

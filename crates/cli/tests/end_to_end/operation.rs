@@ -16,7 +16,7 @@ fn stop_node(workspace: &Workspace, name: &str) {
     wait_for_value("the node's exit", || (!is_running()).then_some(()));
 }
 
-/// Replaces `destination` with a copy of `source`, as the deployment guide does.
+/// Replaces `destination` with a copy of `source`, as the backup guide does.
 pub fn copy_directory(workspace: &Workspace, source: &str, destination: &str) {
     let [source, destination] = [source, destination].map(|name| workspace.resolve_path(name));
     fs::remove_dir_all(&destination).ok();
@@ -199,24 +199,25 @@ fn a_rolling_restart_under_load_misses_no_slot() {
 
 #[test]
 fn backup_and_restore_commands_of_the_manual_can_be_repeated() {
-    let manual = include_str!("../../../../docs/guides/operators/deployment.md");
-    let section = manual.split_once("## Backup and restore").unwrap().1;
-    let blocks = Vec::from_iter(section.split("```").skip(1).step_by(2));
+    let guide = include_str!("../../../../docs/guides/operators/back-up-a-node.md");
+    let steps = guide.split_once("## 1. ").unwrap().1;
+    let blocks =
+        Vec::from_iter(steps.split("```sh").skip(1).flat_map(|text| text.split("```").next()));
     let workspace = Workspace::new();
     let run_script = |script: &str| {
-        let script = script.replace("/var/lib/hinterland/", "data/").replace("/backup/", "backup/");
+        let script = script.replace("stop_node", "true").replace("start_node", "true");
         let mut command = Command::new("sh");
-        command.args(["-ec", &script.replace("systemctl", "true")]);
+        command.args(["-ec", &script]).env("data_root", "data");
         assert!(command.current_dir(workspace.resolve_path("")).status().unwrap().success());
     };
-    run_script("mkdir -p data/validator-0 backup");
+    run_script("mkdir -p data/validator-0 backups");
     for content in ["first", "second"] {
         workspace.write_file("data/validator-0/file", content);
         run_script(blocks[0]);
     }
-    let latest_backup = workspace.list_files("backup").pop().unwrap();
+    let latest_backup = workspace.list_files("backups").pop().unwrap();
     workspace.write_file("data/validator-0/later", "");
-    run_script(&blocks[1].replace("/backup/validator-0-2030-01-02T030000", &latest_backup));
+    run_script(&blocks[1].replace("$backup", &latest_backup));
     let expected = [(workspace.resolve_path("data/validator-0/file"), b"second".to_vec())];
     assert_eq!(read_files(&workspace.resolve_path("data/validator-0")), expected.into());
 }

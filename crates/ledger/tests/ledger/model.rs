@@ -249,7 +249,7 @@ impl Model {
         self.extend_heads(now, block, results);
     }
 
-    /// Follows the byte format in `docs/internals/ledger.md`, without the library's implementation.
+    /// Follows the byte format in `docs/internals/state-commitment.md`, without the library's implementation.
     fn extend_heads(&mut self, now: u64, block: &Block, results: &BlockResults) {
         let mut links = BTreeMap::<_, Vec<(u8, Hash)>>::new();
         let results = results.iter_results(block.batches());

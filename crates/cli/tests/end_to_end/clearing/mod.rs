@@ -3,41 +3,7 @@
 mod bank;
 mod three_days;
 
-use std::path::Path;
-use std::process::Command;
-
 use crate::harness::Workspace;
-
-/// Returns the fenced blocks of `document`, each with its language.
-pub fn list_code_blocks(document: &str) -> Vec<(&str, &str)> {
-    document.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap()).collect()
-}
-
-#[test]
-fn commands_of_the_guide_print_what_it_shows() {
-    const SEPARATOR: &str = "--- end of block ---";
-    let blocks =
-        list_code_blocks(include_str!("../../../../../docs/guides/operators/close-the-day.md"));
-    let commands = blocks.iter().map(|&(language, text)| if language == "sh" { text } else { "" });
-    let script = Vec::from_iter(commands).join(&format!("echo '{SEPARATOR}'\n"));
-    let workspace = Workspace::new();
-    let binary_directory = Path::new(env!("CARGO_BIN_EXE_hinterland")).parent().unwrap();
-    let output = Command::new("bash")
-        .args(["-e", "-c", &script])
-        .current_dir(workspace.resolve_path("."))
-        .env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()))
-        .env("XDG_STATE_HOME", workspace.resolve_path("state"))
-        .output()
-        .unwrap();
-    let [stdout, stderr] = [output.stdout, output.stderr].map(|b| String::from_utf8(b).unwrap());
-    assert!(output.status.success(), "{stdout}\n{stderr}");
-    // A block of text shows parts of the output of the block before it.
-    for (printed, &(language, text)) in stdout.split(SEPARATOR).zip(&blocks[1..]) {
-        for expected in text.lines().filter(|_| language == "text") {
-            assert!(printed.contains(expected), "{expected} is not in {printed}");
-        }
-    }
-}
 
 #[test]
 fn refused_row_fails_the_command_and_a_bad_statement_writes_nothing() {

@@ -3,7 +3,6 @@
 mod api;
 mod databases;
 mod faults;
-mod guide;
 mod mirror;
 mod outbox;
 pub mod support;

@@ -1,4 +1,4 @@
-//! A model that recomputes everything from plain lists, as `docs/concepts/clearing.md` defines it.
+//! A model that recomputes everything from plain lists, as `docs/reference/clearing-rules.md` defines it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
