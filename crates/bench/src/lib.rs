@@ -25,7 +25,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hinterland_client::{ClientOptions, ConfigError};
+use hinterland_client::{ClientOptions, ConfigError, ReadError};
 use hinterland_types::{Name, Timestamp};
 
 pub use members::fetch_directory;
@@ -94,6 +94,8 @@ pub enum BenchError {
     NoActiveZone,
     #[error("no participant with a key is an agent of every party in the workload")]
     NoAgent,
+    #[error("cannot read the starting balances")]
+    UnknownHeight(#[source] ReadError),
     #[error("the clients were ready {delay_ms} ms after the start time")]
     MissedStart { delay_ms: u128 },
     #[error("cannot write the history file {}", path.display())]

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::balances::ExpectedBalances;
 use crate::{BenchError, Options, Report, Signing};
 
-/// How long the start waits for a recent block. On a stalled chain the run then starts anyway.
+/// How long the start waits for a recent block. The run then starts if a quorum reports its height.
 const READY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Thousands of reads at once would outlast their timeouts, and each would then ask further nodes.
 const MAX_CONCURRENT_READS: usize = 128;
@@ -95,19 +95,22 @@ impl Members {
         }
     }
 
-    /// Reads every party's proven cash balance at or above `min_height`.
+    /// Reads every party's proven cash balance at or above `min_height`. Fails if no quorum of validators
+    /// reports the current height.
     pub async fn read_balances(
         &self,
         min_height: Height,
-    ) -> Vec<(Name, Result<Verified<Amount>, ReadError>)> {
-        let Some(first_reader) = self.readers.values().next() else { return Vec::new() };
+    ) -> Result<Vec<(Name, Result<Verified<Amount>, ReadError>)>, ReadError> {
+        let Some(first_reader) = self.readers.values().next() else { return Ok(Vec::new()) };
         first_reader.raise_verified_height(min_height);
+        // Each of the reads would repeat a failed synchronization, one after another.
+        first_reader.inherit_height(first_reader).await?;
         let reads = self.readers.iter().map(|(&party, reader)| async move {
             let account =
                 reader.inherit_height(first_reader).and_then(|()| reader.get_account(party)).await;
             (party, account.map(|a| Verified { height: a.height, value: a.value.cash_balance }))
         });
-        stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_READS).collect().await
+        Ok(stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_READS).collect().await)
     }
 
     /// Ends the clients first, because their connections may have taken every descriptor.
@@ -120,7 +123,11 @@ impl Members {
         for client in std::mem::take(&mut self.clients).into_values() {
             self.adopt_epochs(&client);
         }
-        for (party, balance) in self.read_balances(end).await {
+        let final_balances = self.read_balances(end).await.unwrap_or_else(|error| {
+            report.failures.push(format!("no final balances: {error}"));
+            Vec::new()
+        });
+        for (party, balance) in final_balances {
             let Some(expected) = balances.get_balance(party) else { continue };
             match balance {
                 Ok(balance) if balance.value == expected => report.checked_account_count += 1,

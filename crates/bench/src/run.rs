@@ -58,7 +58,8 @@ pub async fn run_bench(
     };
     let mut failures = Vec::new();
     let mut balances = ExpectedBalances::default();
-    for (party, balance) in members.read_balances(monitor.get_verified_height()).await {
+    let starting_balances = members.read_balances(monitor.get_verified_height()).await;
+    for (party, balance) in starting_balances.map_err(BenchError::UnknownHeight)? {
         match balance {
             Ok(balance) => balances.set_starting_balance(party, balance),
             Err(error) => failures.push(format!("no starting balance of {party}: {error}")),

@@ -7,7 +7,9 @@ mod harness;
 use std::time::Duration;
 
 use harness::{Cluster, get_producer, resolve_trade, wait_for};
-use hinterland_bench::{Event, Options, Report, Signing, Workload, parse_workload, run_bench};
+use hinterland_bench::{
+    BenchError, Event, Options, Report, Signing, Workload, parse_workload, run_bench,
+};
 use hinterland_types::testing::get_utility_name;
 use hinterland_types::{AdminAction, NodeId, QuarterHour, Role, SigningKey, Timestamp};
 use serde_json::{Value, json};
@@ -115,6 +117,20 @@ async fn fails_with_missing_results_if_the_chain_stalls() {
     let report = run_workload(&cluster, GENERATED, options, || cluster.stall_chain()).await;
     assert_eq!(report.failures, ["300 of 300 trades have no result"]);
     assert_eq!((report.latency_ms.p50, report.trades_per_s), (None, 0.0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fails_before_the_start_if_no_quorum_reports_the_height() {
+    let cluster = Cluster::start();
+    (0..2).for_each(|index| cluster.kill_node(NodeId::new(Role::Validator, index)));
+    let (chain, keys) = (cluster.fixture.chain.clone(), cluster.fixture.member_keys.clone());
+    let mut options = Options { client: cluster.options.clone(), ..Options::default() };
+    options.client.read_timeout = Duration::from_millis(200);
+    let on_event = |event| panic!("unexpected event {event:?}");
+    let run =
+        run_bench(chain.clone(), chain.genesis_directory(), keys, GENERATED, options, on_event);
+    let result = wait_for(run).await;
+    assert!(matches!(result, Err(BenchError::UnknownHeight(_))), "{result:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
