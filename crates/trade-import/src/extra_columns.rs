@@ -7,6 +7,8 @@ use anyhow::{Result, anyhow, bail, ensure};
 use csv::StringRecord;
 
 pub(crate) use self::kind::ends_with_foreign_unit;
+use hinterland_types::Currency;
+
 use self::kind::{ColumnKind, find_currency};
 use crate::TableOptions;
 use crate::header::{normalize_name, trim_cell};
@@ -16,8 +18,29 @@ const MAX_LISTED_COLUMNS: usize = 50;
 
 pub struct ExtraColumns {
     columns: Vec<Column>,
-    /// The first currency of the file, with its row number.
-    currency: Option<(String, u64)>,
+    currency: Option<FileCurrency>,
+}
+
+/// The currency that a file states first.
+#[derive(Debug, Clone)]
+pub struct FileCurrency {
+    code: String,
+    row_number: u64,
+    /// `$` stands for any dollar, such as `AUD`.
+    is_dollar_sign: bool,
+}
+
+impl FileCurrency {
+    /// Fails unless the file's prices are in `ledger_currency`.
+    pub fn check_ledger_currency(&self, ledger_currency: Currency) -> Result<()> {
+        let (Self { code, row_number, .. }, expected) = (self, ledger_currency.to_string());
+        ensure!(
+            *code == expected || (self.is_dollar_sign && expected.ends_with('D')),
+            "row {row_number}: the prices are in {code}, but the ledger's currency is {expected}, \
+             and nothing is converted. The operators choose it with `transaction set-currency`"
+        );
+        Ok(())
+    }
 }
 
 struct Column {
@@ -103,14 +126,23 @@ impl ExtraColumns {
         let Some(currency) = find_currency(text) else {
             bail!("{text:?} is not the main unit of a currency, such as EUR");
         };
-        let (first_currency, first_row_number) =
-            self.currency.get_or_insert_with(|| (currency.clone(), row_number));
+        let is_dollar_sign = text.contains('$');
+        let FileCurrency { code: first_currency, row_number: first_row_number, .. } =
+            self.currency.get_or_insert_with(|| FileCurrency {
+                code: currency.clone(),
+                row_number,
+                is_dollar_sign,
+            });
         ensure!(
             currency == *first_currency,
             "{text:?} differs from the currency {first_currency} in row {first_row_number}, and \
              the ledger has one currency"
         );
         Ok(())
+    }
+
+    pub fn find_currency(&self) -> Option<FileCurrency> {
+        self.currency.clone()
     }
 
     /// Names the columns that hold no term, and the currency.
@@ -127,7 +159,7 @@ impl ExtraColumns {
         }
         let columns = (!labels.is_empty())
             .then(|| format!("these columns are ignored, and not sent: {}", labels.join(", ")));
-        let currency = self.currency.as_ref().map(|(currency, _)| {
+        let currency = self.currency.as_ref().map(|FileCurrency { code: currency, .. }| {
             format!("the prices are in {currency}, which must be the ledger's currency")
         });
         columns.into_iter().chain(currency).collect()

@@ -31,7 +31,7 @@ use hinterland_reports::parse_time_zone;
 use hinterland_types::{Directory, Name, QuarterHour};
 use jiff::tz::TimeZone;
 
-pub use self::extra_columns::ExtraColumns;
+pub use self::extra_columns::{ExtraColumns, FileCurrency};
 pub use self::header::{
     MAX_TITLE_LINES, SEPARATORS, create_reader, normalize_name, parse_line, trim_cell,
 };
@@ -80,6 +80,8 @@ pub struct TradeFile {
     pub trades: TradeList,
     /// For the file's author: the columns and the rows that were left out, and the currency.
     pub notices: Vec<String>,
+    /// The caller compares it with the ledger's currency before it sends a trade.
+    pub currency: Option<FileCurrency>,
     /// Whether a later directory, which has more names, could give the file another meaning.
     pub needs_current_directory: bool,
 }
@@ -97,5 +99,6 @@ pub fn parse_trades(
     let table = Table::parse(text, names, options)?;
     let trades = RowParser::new(&table, options, names, signer, window).parse_rows(&table)?;
     options.table.check_row_count(trades.row_count())?;
-    Ok(TradeFile { trades, notices: table.notices, needs_current_directory: names.has_miss() })
+    let Table { notices, currency, .. } = table;
+    Ok(TradeFile { trades, notices, currency, needs_current_directory: names.has_miss() })
 }

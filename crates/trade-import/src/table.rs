@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use anyhow::{Result, bail, ensure};
 use csv::StringRecord;
 
+use crate::FileCurrency;
 use crate::extra_columns::ends_with_foreign_unit;
 use crate::header::{COLUMNS, Cells, Header, create_reader, parse_line};
 use crate::names::Names;
@@ -29,6 +30,7 @@ pub struct Table<'a> {
     rows: Vec<RowEntry>,
     pub samples: Samples,
     pub notices: Vec<String>,
+    pub currency: Option<FileCurrency>,
     /// The error of a last row that may be truncated. That row is not in `rows`.
     pub truncation: Option<String>,
 }
@@ -125,8 +127,9 @@ impl<'a> Table<'a> {
             })?;
         }
         let notices = builder.remove_trailers()?;
+        let currency = builder.extra_columns.find_currency();
         let TableBuilder { rows, samples, truncation, .. } = builder;
-        Ok(Self { header, body, rows, samples, notices, truncation })
+        Ok(Self { header, body, rows, samples, notices, currency, truncation })
     }
 
     pub fn separator(&self) -> u8 {

@@ -45,6 +45,9 @@ pub fn run(Args { session, participant, output, read_options, file }: Args) -> R
     let trades = Vec::from_iter((0..list.trade_count()).map(|index| list.get_trade(index)));
 
     let books = session.runtime.block_on(session.reader.get_house_books())?.value;
+    if let Some(currency) = &trade_file.currency {
+        currency.check_ledger_currency(books.terms.currency)?;
+    }
     let mut members =
         BTreeSet::from_iter(trades.iter().map(|trade| trade.get_other_party(participant)));
     for entry in books.headrooms.iter().filter(|entry| entry.is_house_account) {

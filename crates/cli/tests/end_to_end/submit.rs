@@ -158,3 +158,22 @@ fn a_read_includes_the_trade_that_the_previous_command_settled() {
         assert_eq!(account["cash_balance"], format!("-{}.00000", 2 * trade_count));
     }
 }
+
+#[test]
+fn a_file_settles_only_in_the_currency_of_the_ledger() {
+    let workspace = Workspace::with_devnet("");
+    let submit_file = |symbol: &str, expected_status| {
+        workspace.write_trades("trades.csv", &[("a", "50")]);
+        let text = std::fs::read_to_string(workspace.resolve_path("trades.csv")).unwrap();
+        workspace.write_file("trades.csv", &text.replacen('\n', &format!(" ({symbol})\n"), 1));
+        workspace.run_command(
+            "submit --dir net --as exchange --receipts out trades.csv",
+            expected_status,
+        )
+    };
+    let output = submit_file("$", 1);
+    assert!(output.stderr.contains("in USD, but the ledger's currency is EUR"), "{output:?}");
+    workspace.apply_action("set-currency AUD");
+    assert!(submit_file("€", 1).stderr.contains("nothing was sent"));
+    assert_eq!(submit_file("$", 0).list_results(), ["settled"]);
+}

@@ -43,6 +43,13 @@ impl CsvOptions {
             Ok(file) if !file.needs_current_directory => Ok(file),
             _ => state.reader.check_directory(read_rows).await?,
         };
+        let result = match result.as_ref().ok().and_then(|file| file.currency.clone()) {
+            Some(currency) => {
+                let terms = state.reader.get_clearing_terms(state.name).await?.value;
+                currency.check_ledger_currency(terms.currency).and(result)
+            }
+            None => result,
+        };
         result.map_err(|error| {
             ErrorCode::InvalidRequest.with_message(format_args!(
                 "nothing was accepted: {error:#}\nAn option such as --time-zone is the query \

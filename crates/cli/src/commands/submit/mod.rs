@@ -103,7 +103,8 @@ pub fn run(args: Args) -> Result<()> {
     write_error.map_or(result, |error| Err(error.context(context)))
 }
 
-/// Reads the file. A network is needed only if the genesis file does not determine its trades.
+/// Reads the file. A network is needed only if it states a currency, or if the genesis file does not
+/// determine its trades.
 async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Result<TradeFile> {
     let text = TradeText::decode(&read_trade_bytes(&args.file)?);
     let read_rows = |directory: &Directory| {
@@ -114,7 +115,7 @@ async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Re
         parse_trades(&text, &args.read_options, directory, *name, window)
     };
     let genesis_result = match read_rows(chain.genesis_directory()) {
-        Ok(file) if !file.needs_current_directory => return Ok(file),
+        Ok(file) if !file.needs_current_directory && file.currency.is_none() => return Ok(file),
         result => result,
     };
     // No trade is sent on the basis of names that may be outdated.
@@ -125,7 +126,12 @@ async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Re
     let credentials = Credentials::Key { name: *name, key: key.clone() };
     let check_current_directory = async {
         let reader = ChainReader::connect(Arc::clone(chain), credentials, &options).await?;
-        Ok(reader.check_directory(read_rows).await?)
+        let result = reader.check_directory(read_rows).await?;
+        let Some(currency) = result.as_ref().ok().and_then(|file| file.currency.clone()) else {
+            return Ok(result);
+        };
+        let terms = reader.get_clearing_terms(*name).await?.value;
+        Ok(currency.check_ledger_currency(terms.currency).and(result))
     };
     match check_current_directory.await {
         Ok(result) => result,

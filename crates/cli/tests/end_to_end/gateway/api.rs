@@ -154,6 +154,10 @@ fn a_spreadsheet_file_settles_in_one_request() {
     let (status, error) = send_file("");
     assert!(status == 400 && error["message"].as_str().unwrap().contains("time-zone"), "{error}");
     assert_eq!(send_file("time_zone=UTC&expected_row_count=2").0, 400);
+    let in_pounds = file.replace("Price_per_MWh", "Price_per_MWh (£)");
+    let (path, headers) = ("/v1/trades/bulk?time_zone=UTC", [("Content-Type", "text/csv")]);
+    let (status, error) = gateway.api.try_send("POST", path, &headers, &in_pounds).unwrap();
+    assert!(status == 400 && error["message"].as_str().unwrap().contains("is EUR"), "{error}");
     let (status, response) = send_file("time_zone=UTC");
     assert_eq!((status, &response["submissions"][0]["trade"]), (200, &expected));
     assert_eq!(gateway.api.list_statuses(), ["settled"]);
