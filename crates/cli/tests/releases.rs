@@ -29,7 +29,18 @@ static NEXT_BINARY: LazyLock<PathBuf> = LazyLock::new(|| {
     let (profile, build_directory) =
         (profile_directory.file_name().unwrap(), profile_directory.parent().unwrap());
     let target_directory = build_directory.join("next-release");
-    let status = Command::new(env!("CARGO"))
+    let mut command = Command::new(env!("CARGO"));
+    // Build scripts watch the variables that Cargo sets for a test. Inheriting them would rebuild
+    // their dependents, here and again in the next outer build.
+    for (name, _) in std::env::vars() {
+        if name.starts_with("CARGO_PKG_")
+            || name.starts_with("CARGO_MANIFEST_")
+            || name == "OUT_DIR"
+        {
+            command.env_remove(name);
+        }
+    }
+    let status = command
         .args([
             "build",
             "--quiet",
