@@ -1,6 +1,7 @@
 //! The `hinterland-scenarios` command.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -149,9 +150,9 @@ struct DeploymentArgs {
     validators: u16,
     #[arg(long, value_name = "N", default_value_t = 0)]
     archives: u16,
-    /// Gives each validator a core that no other process uses.
-    #[arg(long)]
-    pin_validators: bool,
+    /// Gives each validator one core, or this many, that no other process uses.
+    #[arg(long, value_name = "CORES", num_args = 0..=1, default_missing_value = "1")]
+    pin_validators: Option<NonZeroUsize>,
     #[arg(long, value_name = "N", default_value_t = 40, value_parser = value_parser!(u16).range(2..))]
     participants: u16,
     /// Sets a genesis parameter.
@@ -303,7 +304,7 @@ impl DeploymentArgs {
             bench_arguments: Vec::new(),
             load_phases: Vec::new(),
             max_core_count: None,
-            pins_validators: self.pin_validators,
+            cores_per_validator: self.pin_validators,
             side_load: None,
             is_interrupted: register_interrupt()?,
         })

@@ -7,7 +7,7 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use super::MeasureOptions;
 
 pub struct CoreAllocation {
-    /// One core per validator, or none.
+    /// The list of cores of each validator, or none.
     dedicated: Vec<String>,
     shared: Vec<String>,
 }
@@ -17,22 +17,25 @@ impl CoreAllocation {
         let affinity = sched_getaffinity(None)?;
         let cores = (0..CpuSet::MAX_CPU).filter(|&core| affinity.is_set(core));
         let cores = cores.take(options.max_core_count.unwrap_or(usize::MAX));
-        let mut dedicated = Vec::from_iter(cores.map(|core| core.to_string()));
-        let dedicated_count =
-            if options.pins_validators { options.devnet.validator_count.into() } else { 0 };
-        ensure!(
-            dedicated.len() > dedicated_count,
-            "{dedicated_count} pinned validators need more than {} cores",
-            dedicated.len()
-        );
-        let shared = dedicated.split_off(dedicated_count);
-        Ok(Self { dedicated, shared })
+        let mut cores = Vec::from_iter(cores.map(|core| core.to_string()));
+        let mut dedicated = Vec::new();
+        if let Some(core_count) = options.cores_per_validator {
+            let validator_count = usize::from(options.devnet.validator_count);
+            ensure!(
+                cores.len() / core_count > validator_count,
+                "{validator_count} validators with {core_count} cores each need more than {} cores",
+                cores.len()
+            );
+            let take_cores = |_| Vec::from_iter(cores.drain(..core_count.get())).join(",");
+            dedicated.extend((0..validator_count).map(take_cores));
+        }
+        Ok(Self { dedicated, shared: cores })
     }
 
     /// Returns the list for `taskset --cpu-list`. A client has no `node`.
     pub fn format_list(&self, node: Option<NodeId>) -> String {
         let validator = node.filter(|node| node.role == Role::Validator);
-        let own_core = validator.and_then(|node| self.dedicated.get(usize::from(node.index)));
-        own_core.cloned().unwrap_or_else(|| self.shared.join(","))
+        let own_cores = validator.and_then(|node| self.dedicated.get(usize::from(node.index)));
+        own_cores.cloned().unwrap_or_else(|| self.shared.join(","))
     }
 }

@@ -9,6 +9,7 @@ pub mod side_load;
 mod usage;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -56,7 +57,7 @@ pub struct MeasureOptions {
     pub side_load: Option<SideLoad>,
     /// Limits the nodes and clients to that many of this process's cores.
     pub max_core_count: Option<usize>,
-    pub pins_validators: bool,
+    pub cores_per_validator: Option<NonZeroUsize>,
     /// Setting this ends the run with an error, and stops its processes.
     pub is_interrupted: Arc<AtomicBool>,
 }

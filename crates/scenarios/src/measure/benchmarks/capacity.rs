@@ -1,5 +1,7 @@
 //! The benchmarks of capacity. Each has its own numbers of nodes, members and cores.
 
+use std::num::NonZeroUsize;
+
 use hinterland_types::Role;
 
 use super::{BASE_RATE, Benchmark, WARM_UP_S, list_nodes};
@@ -15,6 +17,7 @@ const BURST: LoadPhase = LoadPhase { rate: 100_000, duration_s: 20 };
 const BURST_START_S: u32 = 8;
 const BURST_VALIDATOR_COUNT: u16 = 31;
 const ONE_CORE_RATE: u32 = 400_000;
+const FOUR_CORE_RATE: u32 = 600_000;
 /// One machine holds the data of all nodes, which limits the loads of over 100,000 trades/s.
 const ONE_CORE_DURATION_S: u32 = 20;
 const PAUSE_S: u32 = 4;
@@ -32,10 +35,10 @@ impl Benchmark {
         self
     }
 
-    /// Selects four validators with a core each, and two archives.
-    fn with_one_core_validators(mut self) -> Self {
+    /// Selects four validators with `core_count` cores each, and two archives.
+    fn with_pinned_validators(mut self, core_count: usize) -> Self {
         (self.options.devnet.validator_count, self.options.devnet.archive_count) = (4, 2);
-        self.options.pins_validators = true;
+        self.options.cores_per_validator = NonZeroUsize::new(core_count);
         self
     }
 
@@ -65,7 +68,8 @@ impl Benchmark {
 pub(super) fn list_capacity_benchmarks(base: &Benchmark, duration_s: u32) -> Vec<Benchmark> {
     [
         list_base_rate_benchmarks(base, duration_s),
-        list_one_core_benchmarks(&base.clone().with_one_core_validators()),
+        list_one_core_benchmarks(&base.clone().with_pinned_validators(1)),
+        vec![create_four_core_benchmark(base)],
         list_member_benchmarks(&base.clone().with_members(), duration_s),
     ]
     .concat()
@@ -106,6 +110,16 @@ fn list_one_core_benchmarks(base: &Benchmark) -> Vec<Benchmark> {
     ]
 }
 
+fn create_four_core_benchmark(base: &Benchmark) -> Benchmark {
+    let mut base = base.clone().with_pinned_validators(4);
+    base.options.parameters.push("max_block_size=1000000".into());
+    base.with_load(FOUR_CORE_RATE, ONE_CORE_DURATION_S, WARM_UP_S).create_variant(
+        "four-cores",
+        Loopback,
+        &[P99(1_500)],
+    )
+}
+
 fn list_member_benchmarks(base: &Benchmark, duration_s: u32) -> Vec<Benchmark> {
     let target = base.with_load(TARGET_RATE, duration_s, WARM_UP_S);
     // The nodes are down for 4 s of the burst, and the load outlasts their time to catch up.
@@ -127,7 +141,7 @@ fn list_member_benchmarks(base: &Benchmark, duration_s: u32) -> Vec<Benchmark> {
             Loopback,
             &[P99(600)],
         ),
-        target.clone().with_one_core_validators().create_variant(
+        target.clone().with_pinned_validators(1).create_variant(
             "members-one-core",
             Loopback,
             &[P99(750), ValidatorMillicores(280), ValidatorBytesPerTrade(130)],
