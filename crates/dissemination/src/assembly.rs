@@ -20,7 +20,7 @@ use crate::fetcher::{Demand, Fetcher};
 use crate::manifest::get_batch_key;
 use crate::store::ChunkStore;
 use crate::{
-    BatchKey, BlockKey, ChunkId, DataError, Item, MAX_CHUNK_BYTES, Manifest, PayloadIndex,
+    BASE_CHUNK_BYTES, BatchKey, BlockKey, ChunkId, DataError, Item, Manifest, PayloadIndex,
 };
 
 /// An honest producer has at most this many blocks under way.
@@ -30,7 +30,7 @@ const MAX_MANIFESTS_PER_INTERVAL: u32 = 8;
 /// A block that consensus has not asked for is given up after this long.
 const MAX_ASSEMBLY_TIME: Duration = Duration::from_secs(2);
 /// Twice the full chunks of the largest block.
-const MAX_MISSING_CHUNKS: usize = 2 * MAX_BLOCK_BYTES / MAX_CHUNK_BYTES;
+const MAX_MISSING_CHUNKS: usize = 2 * MAX_BLOCK_BYTES / BASE_CHUNK_BYTES;
 /// The number of missing chunks of a stream or block that a pass of the fetcher considers.
 pub(crate) const REPAIR_SPAN: usize = 64;
 /// The limit on unanswered requests per stream or block.

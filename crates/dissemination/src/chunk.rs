@@ -15,10 +15,13 @@ use crate::compression::{compress_run, decompress_run};
 
 /// A relay takes about 25 ms to send this to its group at 100 Mbit/s, and TCP's initial congestion
 /// window holds it.
-pub const MAX_CHUNK_BYTES: usize = 12_000;
+pub const BASE_CHUNK_BYTES: usize = 12_000;
+/// Only fast streams exceed `BASE_CHUNK_BYTES`. At this length, the signature and the system calls of a
+/// chunk cost a third as much as its decoding.
+pub const MAX_CHUNK_BYTES: usize = 8 * BASE_CHUNK_BYTES;
 /// Enough for the largest transaction, which is longer than a batch of trades.
 pub const MAX_RUN_CHUNKS: usize = 32;
-pub const MAX_RUN_BYTES: usize = MAX_RUN_CHUNKS * MAX_CHUNK_BYTES;
+pub const MAX_RUN_BYTES: usize = MAX_RUN_CHUNKS * BASE_CHUNK_BYTES;
 
 /// A stream lasts as long as its producer's process. The producer names the key to each peer over
 /// their authenticated connection, so a relay can neither forge a stream nor revive an old one.
@@ -126,7 +129,9 @@ pub(crate) struct ChunkWriter {
     last_digest: Hash,
     pub first_needed: u64,
     compresses_runs: bool,
-    /// The length of the encoded batches that are expected to fit into one chunk.
+    /// The limit on the payloads of the next run's chunks.
+    pub chunk_bytes: usize,
+    /// The length of the encoded batches that are expected to fit into `BASE_CHUNK_BYTES`.
     pub run_capacity_bytes: usize,
 }
 
@@ -140,15 +145,16 @@ impl ChunkWriter {
             last_digest: Hash::ZERO,
             first_needed: 0,
             compresses_runs,
-            run_capacity_bytes: MAX_CHUNK_BYTES,
+            chunk_bytes: BASE_CHUNK_BYTES,
+            run_capacity_bytes: BASE_CHUNK_BYTES,
         }
     }
 
     /// Follows the compression ratio, with a margin of 1/16. Longer runs have more weight.
     fn update_run_capacity(&mut self, encoded_length: usize, payload_length: usize) {
         let sample =
-            (MAX_CHUNK_BYTES * 15 / 16 * encoded_length / payload_length).max(MAX_CHUNK_BYTES);
-        let previous_weight = 4 * MAX_CHUNK_BYTES;
+            (BASE_CHUNK_BYTES * 15 / 16 * encoded_length / payload_length).max(BASE_CHUNK_BYTES);
+        let previous_weight = 4 * self.chunk_bytes;
         self.run_capacity_bytes = (self.run_capacity_bytes * previous_weight
             + sample * encoded_length)
             / (previous_weight + encoded_length);
@@ -166,7 +172,7 @@ impl ChunkWriter {
             encoded_run
         });
         self.update_run_capacity(encoded_length, payload.len());
-        let count = payload.len().div_ceil(MAX_CHUNK_BYTES);
+        let count = payload.len().div_ceil(self.chunk_bytes);
         let write_chunk = |(preceding_count, payload): (u8, &[u8])| {
             let header = ChunkHeader {
                 id: ChunkId { stream: self.id, index: self.chunk_count },

@@ -10,7 +10,7 @@ use hinterland_types::{Batch, Hash, ProducerIndex};
 
 use crate::chunk::decode_run;
 use crate::context::Context;
-use crate::{Chunk, ChunkId, Position, StreamId, StreamStatus};
+use crate::{Chunk, ChunkId, MAX_RUN_BYTES, Position, StreamId, StreamStatus};
 
 /// The current stream of a producer, and the one before its restart.
 const MAX_STREAMS_PER_PRODUCER: usize = 2;
@@ -125,7 +125,12 @@ impl Stream {
         let batches = last.chunk.batches.get_or_init(|| {
             let chunks = self.chunks.range(indexes.clone());
             let payloads = Vec::from_iter(chunks.map(|(_, stored)| &stored.chunk.payload[..]));
-            decode_run(&payloads.concat(), last.chunk.header().is_compressed)
+            let is_compressed = last.chunk.header().is_compressed;
+            match payloads[..] {
+                [payload] => decode_run(payload, is_compressed),
+                _ if self.count_bytes(indexes.clone()) > MAX_RUN_BYTES => Vec::new(),
+                _ => decode_run(&payloads.concat(), is_compressed),
+            }
         });
         let run = Run {
             stream: header.id.stream,

@@ -6,11 +6,10 @@ use hinterland_types::clock::Instant;
 use hinterland_types::{Batch, BatchError, SubmissionError};
 
 use super::queue::QueuedBatch;
-use super::stream::get_flush_delay;
 use super::{BASE_WINDOW_BYTES, Producer};
+use crate::MAX_RUN_BYTES;
 use crate::context::Context;
 use crate::store::ChunkStore;
-use crate::{MAX_CHUNK_BYTES, MAX_RUN_CHUNKS};
 
 /// A signer may queue this many further batches whose counterparts are waiting for them.
 const MATCHING_BATCH_COUNT: usize = 4;
@@ -24,7 +23,7 @@ impl Producer {
     ) -> Result<(), SubmissionError> {
         let signer = batch.signer();
         let length = batch.encoded_length();
-        if length > MAX_RUN_CHUNKS * MAX_CHUNK_BYTES {
+        if length > MAX_RUN_BYTES {
             return Err(BatchError::TooLarge { length }.into());
         }
         let is_streamed =
@@ -45,7 +44,7 @@ impl Producer {
             });
         }
         if self.queue.ready_bytes() == 0 {
-            self.flush_at = context.now() + get_flush_delay(context);
+            self.flush_at = context.now() + self.stream.get_flush_delay(context);
         }
         let queued = QueuedBatch { batch, admitted_at: context.now() };
         self.queue.push_batch(queued);

@@ -10,9 +10,9 @@ use super::outcomes::InclusionLimit;
 use super::pool::get_size;
 use super::stream::Relays;
 use super::{Producer, get_authority};
+use crate::StreamId;
 use crate::context::Context;
 use crate::store::{ChunkStore, Stream};
-use crate::{MAX_CHUNK_BYTES, StreamId};
 
 /// The streams together hold this many blocks of unexecuted batches.
 const BACKLOG_BLOCK_COUNT: usize = 3;
@@ -37,6 +37,7 @@ impl Producer {
     pub fn send_due_chunks(&mut self, context: &mut Context, store: &mut ChunkStore) {
         self.stream.send_status_if_due(context, store);
         self.quorum.update_if_due(context, store);
+        self.stream.update_chunk_bytes(context, &self.quorum);
         if context.now() >= self.resume_at {
             self.resume_at = context.now() + DEFERRAL_TIME;
             self.queue.resume_batches();
@@ -44,7 +45,7 @@ impl Producer {
                 self.congested_until = context.now() + CONGESTION_TIMEOUT;
             }
         }
-        let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
+        let run_bytes = self.stream.estimate_run_bytes();
         let min_bytes = if context.now() >= self.flush_at { 1 } else { run_bytes };
         self.send_queued_batches(context, store, min_bytes);
     }
@@ -87,7 +88,7 @@ impl Producer {
     fn take_run(&mut self, context: &Context) -> Vec<Arc<Batch>> {
         let mut batches = Vec::<Arc<Batch>>::new();
         let mut byte_count = 0;
-        let run_bytes = self.stream.estimate_batch_bytes(MAX_CHUNK_BYTES);
+        let run_bytes = self.stream.estimate_run_bytes();
         let backlog_limit = self.get_backlog_limit(context);
         let is_congested = context.now() < self.congested_until;
         loop {

@@ -206,7 +206,7 @@ impl QuorumTracker {
         self.mean_lag > context.get_network_delay() * 3 + self.estimate_report_interval(context)
     }
 
-    fn iter_rates(&self) -> impl Iterator<Item = usize> {
+    pub fn iter_rates(&self) -> impl Iterator<Item = usize> {
         self.streams.values().map(|progress| progress.bytes_per_s)
     }
 

@@ -14,26 +14,25 @@ use super::quorum::{QuorumTracker, get_round_trip};
 use crate::chunk::ChunkWriter;
 use crate::context::Context;
 use crate::store::{ChunkStore, Run, Stream};
-use crate::{Chunk, DataMessage, Lag, MAX_CHUNK_BYTES, RelayDuty, StreamId, StreamStatus};
+use crate::{
+    BASE_CHUNK_BYTES, Chunk, DataMessage, Lag, MAX_CHUNK_BYTES, RelayDuty, StreamId, StreamStatus,
+};
 
-/// The bounds on the time for which a partial chunk waits for further batches.
+/// The bounds on the time for which a partial chunk waits for further batches. The lower one grows with the
+/// length of the chunks.
 const MIN_FLUSH_DELAY: Duration = Duration::from_millis(3);
 const MAX_FLUSH_DELAY: Duration = Duration::from_millis(100);
+/// The time in which a relay sends a chunk to its group.
+const MAX_FORWARDING_TIME_MS: usize = 25;
+/// The time within which each relay gets a chunk. TCP resets the congestion window of a connection that is
+/// idle for longer.
+const MAX_IDLE_TIME_MS: usize = 200;
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// In a group with fewer connected validators, a second relay would save almost no copies.
 const MIN_RELAY_COUNT: usize = 4;
 /// Up to this rate of the stream, each member of such a group gets a copy. Above it the validators take
 /// turns as the only relay, because one connection carries only 2.5 Mbit/s over 80 ms with 0.5% loss.
 const MAX_DIRECT_BYTES_PER_S: usize = 250_000;
-
-/// Returns how long a partial chunk waits: half of the time that is left to reach a far primary before
-/// the next slot. Fewer chunks cost every node fewer signatures and packets.
-pub(super) fn get_flush_delay(context: &Context) -> Duration {
-    let slack = context
-        .get_time_to_next_slot()
-        .saturating_sub(context.directory.settings().network_delay());
-    (slack / 2).clamp(MIN_FLUSH_DELAY, MAX_FLUSH_DELAY)
-}
 
 pub(super) struct OwnStream {
     pub id: StreamId,
@@ -82,7 +81,34 @@ impl OwnStream {
 
     /// Estimates the length of the encoded batches that `payload_bytes` of chunks carry.
     pub fn estimate_batch_bytes(&self, payload_bytes: usize) -> usize {
-        payload_bytes * self.writer.run_capacity_bytes / MAX_CHUNK_BYTES
+        payload_bytes * self.writer.run_capacity_bytes / BASE_CHUNK_BYTES
+    }
+
+    /// Estimates the length of the encoded batches that fill a chunk.
+    pub fn estimate_run_bytes(&self) -> usize {
+        self.estimate_batch_bytes(self.writer.chunk_bytes)
+    }
+
+    /// Every node pays a signature, a wake-up and a write per chunk, so chunks are as long as the
+    /// acknowledged rates allow. See `journal/data-path/chunk-size.md`.
+    pub fn update_chunk_bytes(&mut self, context: &Context, quorum: &QuorumTracker) {
+        let groups = context.topology.groups().iter();
+        let relay_count = groups.map(|group| group.validators.len()).fold(1, usize::max);
+        // A relay forwards one in `relay_count` chunks of all streams, and has kept up with them.
+        let forwarded_bytes = quorum.iter_rates().sum::<usize>() * MAX_FORWARDING_TIME_MS / 1_000;
+        let streamed_bytes = quorum.get_bytes_per_s(self.id) * MAX_IDLE_TIME_MS / 1_000;
+        self.writer.chunk_bytes = (forwarded_bytes.min(streamed_bytes) / relay_count)
+            .clamp(BASE_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    }
+
+    /// Returns how long a partial chunk waits: half of the time that is left to reach a far primary before
+    /// the next slot.
+    pub fn get_flush_delay(&self, context: &Context) -> Duration {
+        let slack = context
+            .get_time_to_next_slot()
+            .saturating_sub(context.directory.settings().network_delay());
+        let min_delay = MIN_FLUSH_DELAY * (self.writer.chunk_bytes / BASE_CHUNK_BYTES) as u32;
+        (slack / 2).clamp(min_delay, MAX_FLUSH_DELAY)
     }
 
     pub fn has_unsent_chunk(&self) -> bool {

@@ -285,7 +285,7 @@ fn full_backlog_is_not_scanned_after_each_event_and_delays_no_eligible_batch() {
 
     let eligible = create_batch(1, 1, NEW_EXPIRY);
     producer.submit_batch(&mut context, eligible.clone()).unwrap();
-    context.time.monotonic = context.now() + stream::get_flush_delay(&context);
+    context.time.monotonic = context.now() + producer.stream.get_flush_delay(&context);
     producer.send_due_chunks(&mut context, &mut store);
     assert!(!producer.queue.contains_batch(&eligible));
 

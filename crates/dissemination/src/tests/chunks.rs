@@ -82,6 +82,28 @@ fn run_ends_at_its_first_malformed_batch() {
     assert_eq!(node.blocks, [block]);
 }
 
+#[test]
+fn run_beyond_max_run_bytes_has_no_batches() {
+    let batch = create_batch(0, 1);
+    let block = sign_block(1, vec![batch.clone()]);
+    for (excess_bytes, expected_blocks) in [(0, vec![block.clone()]), (1, Vec::new())] {
+        let (mut node, mut stream) = start_validator();
+        let mut header = write_run(&mut stream, &batch)[0].header().clone();
+        let mut payload = encode(&batch);
+        payload.resize(MAX_RUN_BYTES + excess_bytes, u8::MAX);
+        let chunk_count = payload.len().div_ceil(MAX_CHUNK_BYTES) as u8;
+        for (part, index) in payload.chunks(MAX_CHUNK_BYTES).zip(0..) {
+            header.id.index = index.into();
+            (header.preceding_count, header.following_count) = (index, chunk_count - 1 - index);
+            let chunk = stream.sign_chunk(&FIXTURE.chain, header.clone(), part.to_vec());
+            header.previous_digest = FIXTURE.chain.compute_digest(chunk.header());
+            node.deliver_chunk(&chunk).unwrap();
+        }
+        node.deliver_manifest(&block, stream.id(), &[(0, chunk_count.into())]);
+        assert_eq!(node.blocks, expected_blocks);
+    }
+}
+
 /// Each empty chunk claims to end a run that begins with the first chunk.
 #[test]
 fn overlapping_runs_do_not_decode_a_payload_again() {

@@ -120,3 +120,29 @@ fn run_streams_that_exceed_one_connection(uses_client_core: bool) -> TestResult 
     assert_p99_latency(&cluster, 1_500, |trade| trade.created_at > 8 * SECOND);
     Ok(())
 }
+
+#[test]
+fn fast_stream_of_a_small_group_uses_longer_chunks_and_a_slow_one_does_not() -> TestResult {
+    let size = Size { validator_count: 4, region_count: 1 };
+    for (trades_per_s, expects_long_chunks) in [(3_000, false), (15_000, true)] {
+        let mut cluster = start_cluster(ClusterConfig {
+            producer_count: 1,
+            leader_count: 1,
+            ..size.create_config()
+        })?;
+        let max_length = Rc::new(RefCell::new(0));
+        let recorded_length = max_length.clone();
+        cluster.set_interceptor(move |Envelope { message, .. }| {
+            if let Message::Data(DataMessage::Chunk(chunk, _)) = message {
+                recorded_length.replace_with(|length| chunk.payload.len().max(*length));
+            }
+            DELIVER
+        });
+        cluster.add_market(Market::new(0..16, trades_per_s));
+        cluster.run_for_ms(3_000)?;
+        converge_in_first_term(&mut cluster)?;
+        let has_long_chunks = *max_length.borrow() > hinterland_dissemination::BASE_CHUNK_BYTES;
+        assert_eq!(has_long_chunks, expects_long_chunks, "max_length is {max_length:?}");
+    }
+    Ok(())
+}

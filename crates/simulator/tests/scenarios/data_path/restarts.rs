@@ -207,7 +207,7 @@ fn each_valid_batch_of_an_abandoned_block_executes_once(size: Size) -> TestResul
         create_batch(&cluster, 5, "a", 5),
         create_batch(&cluster, 6, "a", MAX_BATCH_CONFIRMATIONS),
     ];
-    assert!(valid[4].encoded_length() > 9 * hinterland_dissemination::MAX_CHUNK_BYTES);
+    assert!(valid[4].encoded_length() > 9 * hinterland_dissemination::BASE_CHUNK_BYTES);
     for (batch_index, index) in [(0, 3), (1, 4), (2, 2), (3, 3), (3, 4)] {
         cluster.submit_batch(ProducerIndex(index), valid[batch_index].clone());
     }
