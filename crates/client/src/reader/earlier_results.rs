@@ -45,6 +45,11 @@ pub struct ResultFinder<'a> {
 }
 
 impl ResultFinder<'_> {
+    /// Returns whether it has stopped waiting for a node, for which a new finder would wait again.
+    pub fn has_silent_node(&self) -> bool {
+        self.nodes.has_silent_node()
+    }
+
     /// See [`ChainReader::find_earlier_results`].
     pub async fn find_earlier_results(
         &mut self,

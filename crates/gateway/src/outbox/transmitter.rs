@@ -84,7 +84,12 @@ async fn screen_dispatches(
     mut receiver: mpsc::UnboundedReceiver<Vec<Dispatch>>,
     submitter: Submitter,
 ) {
+    let mut finder = reader.create_result_finder();
     while let Some(mut dispatches) = receiver.recv().await {
+        // A finder also remembers which nodes it no longer gives time for a proof, which must not last.
+        if !finder.has_silent_node() {
+            finder = reader.create_result_finder();
+        }
         let next_start = tokio::time::Instant::now() + MIN_SCREENING_INTERVAL;
         while dispatches.len() < MAX_SCREENED_COUNT
             && let Ok(more) = receiver.try_recv()
@@ -93,7 +98,7 @@ async fn screen_dispatches(
         }
         let trades = Vec::from_iter(dispatches.iter().map(|dispatch| &dispatch.trade));
         let objections = loop {
-            match reader.screen_trades(signer, &trades).await {
+            match finder.screen_trades(signer, &trades).await {
                 Ok(objections) => break objections,
                 Err(error) => tracing::warn!("trades wait for the check of reused ids: {error}"),
             }

@@ -7,7 +7,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hinterland_types::MIN_ARCHIVE_COUNT;
 use hinterland_types::{NodeId, Role};
-use tokio::time::{Instant, timeout_at};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::ChainReader;
 use crate::failover::Answer;
@@ -19,14 +20,16 @@ const ANSWER_COUNT: usize = 2;
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The least time for which the first answer waits for the second.
 pub const GRACE_PERIOD: Duration = Duration::from_secs(3);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct RecordNodes<'a> {
     reader: &'a ChainReader,
     first_index: usize,
     /// These are asked last.
     failed_nodes: BTreeSet<NodeId>,
-    /// These have let a grace period pass, and get no other.
+    /// These have let a grace period pass, and get no other until they answer a probe.
     silent_nodes: BTreeSet<NodeId>,
+    probes: JoinSet<NodeId>,
     /// These have not proven a claim within a grace period, and get no other.
     pub overdue_provers: BTreeSet<NodeId>,
     last_failure: Option<(NodeId, NodeError)>,
@@ -41,6 +44,7 @@ impl<'a> RecordNodes<'a> {
             first_index,
             failed_nodes,
             silent_nodes,
+            probes: JoinSet::new(),
             overdue_provers,
             last_failure: None,
         }
@@ -52,6 +56,9 @@ impl<'a> RecordNodes<'a> {
         mut deadline: Instant,
         query: impl Fn(NodeId) -> F,
     ) -> Vec<(NodeId, T)> {
+        while let Some(Ok(node)) = self.probes.try_join_next() {
+            self.silent_nodes.remove(&node);
+        }
         let started_at = Instant::now();
         let mut unasked = self.list_nodes().into_iter();
         let (mut requests, mut running) = (FuturesUnordered::new(), BTreeSet::new());
@@ -84,9 +91,15 @@ impl<'a> RecordNodes<'a> {
         }
         self.failed_nodes.extend(&running);
         if Instant::now() >= deadline {
-            self.silent_nodes.extend(&running);
+            for node in running.into_iter().filter(|&node| self.silent_nodes.insert(node)) {
+                self.probes.spawn(wait_for_status(self.reader.clone(), node));
+            }
         }
         answers
+    }
+
+    pub fn has_silent_node(&self) -> bool {
+        !self.silent_nodes.is_empty()
     }
 
     pub fn record_failure(&mut self, node: NodeId, error: NodeError) {
@@ -112,4 +125,14 @@ impl<'a> RecordNodes<'a> {
         nodes.sort_by_key(|node| self.failed_nodes.contains(node));
         nodes
     }
+}
+
+/// Returns `node` once it answers within a grace period, or has left the network.
+async fn wait_for_status(reader: ChainReader, node: NodeId) -> NodeId {
+    while reader.chain().get_node(node).is_some()
+        && !matches!(timeout(GRACE_PERIOD, reader.fetch_status(node)).await, Ok(Ok(_)))
+    {
+        sleep(PROBE_INTERVAL).await;
+    }
+    node
 }

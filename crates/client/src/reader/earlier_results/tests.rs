@@ -8,7 +8,7 @@ use hinterland_types::{ProvenResults, QuarterHour, Role, Slot, encode};
 
 use super::*;
 use crate::ClientOptions;
-use crate::mock_node::connect_to_nodes;
+use crate::mock_node::{connect_to_nodes, encode_status};
 
 #[derive(Debug, Clone, Copy)]
 enum Reply {
@@ -123,4 +123,30 @@ fn requests_with_the_longest_ids_stay_below_the_limit_on_a_body() {
     let (request, count) = create_request(&vec![&trade; MAX_LOOKUP_IDENTITIES], usize::MAX);
     assert_eq!(request.groups[0].trade_ids.len(), count);
     assert!(serde_json::to_vec(&request).unwrap().len() < 1 << 20);
+}
+
+#[tokio::test]
+async fn silent_archive_counts_again_once_it_answers() {
+    let fixture = Fixture::new(&FixtureConfig { archive_count: 2, ..Default::default() });
+    let chain = fixture.chain.clone();
+    let respond = move |_, _: &str| (200, encode_status(&chain, Height(9)));
+    let reader =
+        connect_to_nodes(fixture.chain.clone(), Duration::ZERO, Default::default(), respond).await;
+    let mut nodes = RecordNodes::new(&reader);
+    let deadline = || Instant::now() + Duration::from_secs(60);
+    let query_with_silence = |node: NodeId| async move {
+        if node.index == 1 { std::future::pending().await } else { Ok(()) }
+    };
+    assert_eq!(nodes.collect_answers(deadline(), query_with_silence).await.len(), 1);
+    assert!(nodes.has_silent_node());
+
+    // The second archive now answers, but always after the first.
+    let query_with_delay = |node: NodeId| async move {
+        sleep(Duration::from_millis(20) * node.index.into()).await;
+        Ok(())
+    };
+    let end = deadline();
+    while nodes.collect_answers(end, query_with_delay).await.len() < 2 {
+        assert!(Instant::now() < end, "the lookups never wait for the archive again");
+    }
 }
