@@ -133,6 +133,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Faults on separate machines](reviews/real-machine-faults.md)
 - [Audit of assumptions and of changed tests](reviews/assumption-audit.md)
 - [Audit of the promises on separate machines](reviews/promise-audit.md)
+- [A first reading of the manual](reviews/first-reader.md)
 
 ## Superseded, in whole or in part
 
