@@ -9,7 +9,7 @@ use hinterland_types::{NodeId, Role, Slot};
 use crate::acknowledgement::MAX_ACKNOWLEDGEMENT_DELAY;
 use crate::context::Context;
 use crate::store::{ChunkStore, Stream};
-use crate::{Acknowledgement, Position, StreamId};
+use crate::{Acknowledgement, Lag, Position, StreamId};
 
 /// The part of the window that the streams divide. It holds the largest batch of trades.
 pub(crate) const BASE_WINDOW_BYTES: usize = 128 * 1024;
@@ -20,6 +20,11 @@ const RATE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_RATE_RATIO: usize = 3;
 /// The positions are recomputed this many times per acknowledgement period at most.
 const UPDATES_PER_PERIOD: u32 = 10;
+/// After f failures a quorum needs the slowest validator. It holds a stream back only once it is this
+/// far behind the others (`journal/measurements/bare-quorum.md`).
+const STRAGGLER_ALLOWANCE: Duration = Duration::from_millis(300);
+/// The time constant of the mean lag. The members' flushes before a slot queue for a shorter time.
+const LAG_SMOOTHING_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 struct Report {
@@ -52,7 +57,7 @@ struct Progress {
     reports: BTreeMap<NodeId, Report>,
     /// Whether a report has changed since the last update, or has yet to be matched.
     has_news: bool,
-    /// The quorum position. It proves only f + 1 honest copies.
+    /// The quorum position. Within the fault bound it proves f + 1 honest copies.
     position: u64,
     /// Its advances in the last `RATE_PERIOD`, and the sum of their bytes.
     advances: VecDeque<Advance>,
@@ -60,7 +65,8 @@ struct Progress {
 }
 
 impl Progress {
-    /// Returns the position that a quorum has reported.
+    /// Returns the position that a quorum has reported, or a later one that the same fraction of the
+    /// current validators has.
     fn match_reports(&mut self, context: &Context, stream: &Stream) -> u64 {
         if !std::mem::take(&mut self.has_news) {
             return self.position;
@@ -70,7 +76,16 @@ impl Progress {
             self.has_news |= report.unmatched.is_some();
         }
         let counts = self.reports.iter().map(|(&node, report)| (node, report.matched_count));
-        find_quorum_value(context, counts).unwrap_or(0)
+        let position = find_quorum_value(context, counts.clone()).unwrap_or(0);
+        let position = position.max(stream.first_needed);
+        let typical = find_typical_value(context, counts).filter(|&typical| typical > position);
+        let mut chunks = stream.chunks.range(position..typical.unwrap_or(position)).peekable();
+        let Some(end) = chunks.peek().map(|(_, first)| first.arrived_at + STRAGGLER_ALLOWANCE)
+        else {
+            return position;
+        };
+        let allowed = chunks.take_while(|(_, stored)| stored.arrived_at <= end);
+        allowed.last().map_or(position, |(&index, _)| index + 1)
     }
 }
 
@@ -81,9 +96,10 @@ pub(super) struct QuorumTracker {
     latest_reports: BTreeMap<NodeId, (Instant, u32)>,
     /// The capacity of the slowest validator of the fastest quorum, once a quorum has reported.
     replay_capacity: Option<u32>,
-    /// The mean of the streams' lags, weighted by their rates.
+    /// The mean of the streams' lags, weighted by their rates and smoothed.
     mean_lag: Duration,
     has_changed: bool,
+    updated_at: Instant,
     next_update_at: Instant,
 }
 
@@ -151,7 +167,10 @@ impl QuorumTracker {
         });
         let total_rate = self.iter_rates().sum::<usize>().max(1);
         let mean_lag_ms = weighted_lags.sum::<usize>() * 1_000 / total_rate;
-        self.mean_lag = Duration::from_millis(mean_lag_ms as u64);
+        let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
+        let weight = elapsed.div_duration_f64(elapsed + LAG_SMOOTHING_TIME);
+        self.mean_lag = self.mean_lag.mul_f64(1.0 - weight)
+            + Duration::from_millis(mean_lag_ms as u64).mul_f64(weight);
         let capacities = self.latest_reports.iter().map(|(&node, &(_, capacity))| (node, capacity));
         self.replay_capacity =
             find_quorum_value(context, capacities.filter(|&(node, _)| context.is_connected(node)));
@@ -214,7 +233,8 @@ impl QuorumTracker {
     ///
     /// Every stream has the window of the fastest, so saturated streams have equal shares. Their windows
     /// add up to 1.1 round trips of the links' capacity and one base window, which bounds the queues for
-    /// any capacity and any number of streams. See `journal/data-path/saturation.md`.
+    /// any capacity and any number of streams. See `journal/data-path/saturation.md`. Without saturation
+    /// a window holds two round trips, because a crowd of members sends most of a block within one.
     pub fn get_window_bytes(&self, context: &Context, id: StreamId) -> usize {
         let max_rate = self.iter_rates().max().unwrap_or(0);
         let total_rate: usize = self.iter_rates().sum();
@@ -222,7 +242,8 @@ impl QuorumTracker {
         let base_share =
             BASE_WINDOW_BYTES * (max_rate + BASE_WINDOW_BYTES) / (total_rate + BASE_WINDOW_BYTES);
         let rate = max_rate.min(MAX_RATE_RATIO * self.get_bytes_per_s(id));
-        base_share + count_bytes_in(rate, get_round_trip(context) * 11 / 10)
+        let tenths = if self.is_saturated(context) { 11 } else { 20 };
+        base_share + count_bytes_in(rate, get_round_trip(context) * tenths / 10)
     }
 
     /// Returns how far beyond its quorum position a block may include a stream: about what has been
@@ -278,5 +299,25 @@ fn find_quorum_value<T: Ord + Copy>(
     let mut values: Vec<T> =
         values.filter(|&(node, _)| is_member(node)).map(|(_, value)| value).collect();
     let index = values.len().checked_sub(context.chain.quorum_threshold())?;
+    Some(*values.select_nth_unstable(index).1)
+}
+
+/// Returns the greatest value that the fraction of a quorum has reached among the validators that are
+/// connected and do not lag. While all are, or fewer than a quorum, that adds nothing to the quorum's value.
+fn find_typical_value(
+    context: &Context,
+    values: impl Iterator<Item = (NodeId, u64)>,
+) -> Option<u64> {
+    let is_current = |node: NodeId| {
+        node.role == Role::Validator
+            && context.chain.get_node(node).is_some()
+            && context.is_connected(node)
+            && context.lags.get_peer_lag(node) == Lag::None
+    };
+    let mut values: Vec<u64> =
+        values.filter(|&(node, _)| is_current(node)).map(|(_, value)| value).collect();
+    let threshold = context.chain.quorum_threshold();
+    let count = (values.len() * threshold).div_ceil(context.chain.count_nodes(Role::Validator));
+    let index = (values.len() >= threshold).then(|| values.len() - count)?;
     Some(*values.select_nth_unstable(index).1)
 }

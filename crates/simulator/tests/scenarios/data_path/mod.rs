@@ -30,6 +30,7 @@ mod backlogs;
 mod client_core;
 mod clients;
 mod congestion;
+mod crowd;
 mod floods;
 mod peak_failures;
 mod relays;
