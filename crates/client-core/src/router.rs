@@ -73,6 +73,8 @@ pub struct Target {
     pub time_left: Duration,
     /// Whether the traffic needs the bandwidth of all producers.
     pub is_busy: bool,
+    /// Whether many members send their only batch for the slot at about this time.
+    pub is_crowded: bool,
     /// Whether the traffic may be too much for the primary's stream, if it crosses sites.
     pub exceeds_one_stream: bool,
 }
@@ -159,7 +161,8 @@ impl Router {
 
     /// Selects one of the `candidates` that has capacity. Just before a slot only near producers are in
     /// time, so bulk traffic spares their links while more distant ones leave time for a retransmission.
-    /// Later it goes to any that is in time. Other traffic takes the fastest route.
+    /// Later it goes to any that is in time. A crowd's last batches go to near producers only, because its
+    /// queues leave a distant route no margin. Other traffic takes the fastest route.
     pub fn select_producer(
         &mut self,
         candidates: Vec<ProducerIndex>,
@@ -195,9 +198,10 @@ impl Router {
         if target.is_busy || confirmation_count == MAX_BATCH_CONFIRMATIONS {
             let list_in_time =
                 |count| Vec::from_iter(distant.iter().copied().filter(|&p| is_in_time(p, count)));
-            preferred = list_in_time(1);
+            let [first_count, last_count] = if target.is_crowded { [2, 2] } else { [1, 0] };
+            preferred = list_in_time(first_count);
             if preferred.len() <= near.len() {
-                preferred = [list_in_time(0), near].concat();
+                preferred = [list_in_time(last_count), near].concat();
             }
         } else if target.exceeds_one_stream {
             preferred = near.into_iter().filter(|&producer| is_in_time(producer, 0)).collect();
@@ -288,6 +292,12 @@ impl Router {
 
     pub fn get_one_way_delay(&self, producer: ProducerIndex) -> Duration {
         self.get_round_trip(producer) / 2
+    }
+
+    /// Returns how much nearer the primary of `slot` is than the furthest producer.
+    pub fn get_primary_advantage(&self, slot: Slot) -> Duration {
+        let delays = self.list_producers().into_iter().map(|p| self.get_one_way_delay(p));
+        delays.max().unwrap_or_default() - self.get_one_way_delay(self.get_primary(slot))
     }
 
     pub fn get_clock_offset(&self, producer: ProducerIndex) -> Duration {

@@ -21,9 +21,9 @@ use crate::router::{Router, SMALL_BATCH_CONFIRMATIONS, Target};
 const RESEND_MARGIN: Duration = Duration::from_millis(12);
 /// Long enough for the nodes to verify the middle batches before the block arrives.
 const MIDDLE_MARGIN: Duration = Duration::from_millis(20);
-/// Between sites, an only flush leaves time for a retransmission, because a late one delays all of a
-/// member's trades by a block (`journal/measurements/separate-machines.md`).
-const DISTANT_MARGIN: Duration = Duration::from_millis(110);
+/// Between sites, an only flush leaves time for the relays' queues, because a late one delays all of a
+/// member's trades by a block (`journal/measurements/bare-quorum.md`).
+const DISTANT_MARGIN: Duration = Duration::from_millis(50);
 /// With a shorter block interval a missed slot costs less than the signatures of further batches.
 const MIN_SPLIT_INTERVAL: Duration = Duration::from_millis(200);
 /// Between sites, a flush leaves a random fraction of the spare time for queues and retransmissions.
@@ -45,6 +45,8 @@ const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 const EARLY_SPREAD_FACTOR: u32 = 3;
 /// From this size, a batch's signature costs a node less than its trades.
 const CROWDED_BATCH_CONFIRMATIONS: usize = 48;
+/// Skipped flushes add over a second to a trade, so one missed block and a slow quorum do not cause them.
+const SKIP_SLOT_COUNT: u64 = 2;
 /// The least time between the flushes of a member whose results are late. After 1.5 s, the producers
 /// would stop keeping its counterparties at its pace.
 const LATE_FLUSH_INTERVAL: Duration = Duration::from_millis(1_200);
@@ -60,6 +62,8 @@ pub struct Schedule {
     pub crowd: Crowd,
     /// Whether the network has many members, and a block that this client awaits is late.
     is_late: bool,
+    /// Whether that block is over `SKIP_SLOT_COUNT` slots later still.
+    skips_flushes: bool,
     /// The latest slot that has had its only flush, or has been skipped.
     closed_slot: Slot,
     /// The slot of the latest flush.
@@ -77,6 +81,7 @@ impl Schedule {
             expected_block_size: 0,
             crowd: Crowd::default(),
             is_late: false,
+            skips_flushes: false,
             closed_slot: Slot(0),
             flushed_slot: Slot(0),
             random: StdRng::from_rng(random),
@@ -91,7 +96,9 @@ impl Schedule {
 
     /// `slot` is the one that the oldest unexecuted batch should have reached.
     pub fn set_awaited_slot(&mut self, now: Now, slot: Option<Slot>) {
-        self.is_late = slot.is_some_and(|slot| self.crowd.is_late(&self.chain, now, slot));
+        let is_late = |slot| self.crowd.is_late(&self.chain, now, slot);
+        self.is_late = slot.is_some_and(is_late);
+        self.skips_flushes = slot.is_some_and(|slot| is_late(Slot(slot.0 + SKIP_SLOT_COUNT)));
     }
 
     pub fn is_late(&self) -> bool {
@@ -111,7 +118,7 @@ impl Schedule {
 
     /// Returns the number of queued trades that are flushed ahead of the schedule.
     pub fn get_flush_size(&self, router: &Router) -> usize {
-        match self.flushes_once(router) && !self.is_late {
+        match self.flushes_once(router) && !self.skips_flushes {
             true => CROWDED_BATCH_CONFIRMATIONS,
             false => SMALL_BATCH_CONFIRMATIONS,
         }
@@ -122,7 +129,8 @@ impl Schedule {
         let slot = self.slot.max(now.get_next_slot(&self.chain));
         let time_left = get_slot_time(&self.chain, slot).saturating_sub(now.estimate);
         let exceeds_one_stream = self.expected_block_size > MAX_SINGLE_STREAM_BLOCK_SIZE;
-        Target { slot, time_left, is_busy: self.is_busy(router), exceeds_one_stream }
+        let (is_busy, is_crowded) = (self.is_busy(router), self.flushes_once(router));
+        Target { slot, time_left, is_busy, is_crowded, exceeds_one_stream }
     }
 
     fn is_busy(&self, router: &Router) -> bool {
@@ -151,7 +159,7 @@ impl Schedule {
         if self.get_delay(now, router, queued_count) != Some(Duration::ZERO) {
             return false;
         }
-        let is_skipped = self.is_late
+        let is_skipped = self.skips_flushes
             && queued_count < self.get_flush_size(router)
             && self.flushed_at.is_some_and(|at| now.instant < at + LATE_FLUSH_INTERVAL);
         let is_scheduled = Some(self.get_spare_time(now, router)) <= self.slack;
@@ -191,7 +199,11 @@ impl Schedule {
         let draw_offset = |spread| self.random.random_range(Duration::ZERO..spread);
         let offset = spread.map(draw_offset).unwrap_or_default();
         if self.flushes_once(router) {
-            let margin = if router.has_distant_producer() { DISTANT_MARGIN } else { MIDDLE_MARGIN };
+            // The batches for a near primary must still reach the distant validators before the block.
+            let margin = match router.has_distant_producer() {
+                true => DISTANT_MARGIN + router.get_primary_advantage(self.slot),
+                false => MIDDLE_MARGIN,
+            };
             return margin.min(self.chain.parameters().block_interval() / 4) + offset;
         }
         let spread_early = early + offset * EARLY_SPREAD_FACTOR;

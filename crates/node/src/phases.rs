@@ -90,7 +90,8 @@ fn log_sent_message(recipients: &[NodeId], message: &Message) {
         }
         Message::Data(DataMessage::Draft(manifest)) => {
             for range in &manifest.ranges {
-                let last = ChunkName(ChunkId { stream: range.stream, index: range.indexes.end - 1 });
+                let last =
+                    ChunkName(ChunkId { stream: range.stream, index: range.indexes.end - 1 });
                 let height = manifest.header.header.height.0;
                 trace!(target: "phase", event = "range_sealed", height, id = %last);
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use hinterland_types::testing::FixtureConfig;
+use hinterland_types::{ProducerIndex, Slot};
 
 use super::harness::Harness;
 use crate::router::Reply;
@@ -51,11 +52,21 @@ fn quiet_member_of_a_busy_network_flushes_once_per_block_at_a_random_time() {
 }
 
 #[test]
-fn only_flush_leaves_time_for_a_retransmission_between_sites() {
+fn only_flush_between_sites_goes_to_a_near_producer_equally_early_for_every_primary() {
     let mut harness = create_harness();
     harness.set_near_producers(&[0, 4]);
+    harness.replies =
+        [0, 1, 2, 3, 4, 5, 6].map(|index| (index % 4 == 0).then_some(Reply::Accepted));
     let sent = run_slots(&mut harness, 40_000, 25, false);
-    assert!(sent.iter().filter(|batch| batch.0 < 110).count() <= 1, "batches {sent:?}");
+    assert!(
+        (0..7).all(|index| harness
+            .dispatcher
+            .router
+            .list_candidates(harness.read_clock().instant, Slot(0), &[])
+            .contains(&ProducerIndex(index))),
+        "a distant producer has timed out"
+    );
+    assert!(sent[1..].iter().all(|batch| (90..140).contains(&batch.0)), "batches {sent:?}");
     assert!((SLOT_COUNT..=SLOT_COUNT + 1).contains(&(sent.len() as u64)), "batches {sent:?}");
 }
 
@@ -80,13 +91,26 @@ fn late_results_make_a_member_flush_every_third_slot_until_they_arrive() {
     let mut harness = create_harness();
     let sent = run_slots(&mut harness, 40_000, 10, true);
     assert!(
-        (SLOT_COUNT / 3..=SLOT_COUNT / 3 + 2).contains(&(sent.len() as u64)),
+        (SLOT_COUNT / 3..=SLOT_COUNT / 3 + 3).contains(&(sent.len() as u64)),
         "batches {sent:?}"
     );
     let mut ids = BTreeSet::new();
     harness.sent.retain(|sent| ids.insert(sent.batch.id()));
     harness.execute_sent_batches(SLOT_COUNT + 2, &[]);
     assert_eq!(run_slots(&mut harness, 40_000, 10, false).len() as u64, SLOT_COUNT);
+}
+
+#[test]
+fn results_that_are_a_block_and_a_half_late_skip_no_flush() {
+    let mut harness = create_harness();
+    harness.dispatcher.schedule.record_block_size(40_000);
+    for slot in 1..4 {
+        harness.run_until(500 * slot + 20);
+        harness.submit_trades(slot..slot + 1);
+    }
+    harness.run_until(2_000);
+    let ids = BTreeSet::from_iter(harness.sent.iter().map(|sent| sent.batch.id()));
+    assert_eq!(ids.len(), 3);
 }
 
 #[test]
