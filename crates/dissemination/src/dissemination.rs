@@ -61,6 +61,8 @@ pub struct Dissemination {
     server: Server,
     acknowledger: Option<Acknowledger>,
     producer: Option<Producer>,
+    /// The producer removes their batches at the next event, so that the receipts do not wait for that.
+    final_blocks: Vec<Arc<Block>>,
     cleanup_at: Instant,
 }
 
@@ -80,6 +82,7 @@ impl Dissemination {
             server: Server::default(),
             acknowledger: node.as_validator().map(|_| Acknowledger::new(chain.parameters())),
             producer: node.as_producer().map(create_producer),
+            final_blocks: Vec::new(),
             cleanup_at: Instant::default(),
             context: Context::new(chain, topology, directory, node, time),
         }
@@ -87,6 +90,16 @@ impl Dissemination {
 
     pub fn set_time(&mut self, time: Time) {
         self.context.time = time;
+        self.remove_final_batches();
+    }
+
+    fn remove_final_batches(&mut self) {
+        let Self { context, store, producer: Some(producer), final_blocks, .. } = self else {
+            return;
+        };
+        final_blocks
+            .drain(..)
+            .for_each(|block| producer.handle_final_block(context, store, &block));
     }
 
     /// Switches to the nodes of another epoch. The streams continue.
@@ -297,8 +310,8 @@ impl Dissemination {
         self.assembler.set_final_height(block.header().height);
         self.server.record_final_block(block);
         self.fetcher.schedule_pass();
-        if let Some(producer) = &mut self.producer {
-            producer.handle_final_block(&mut self.context, &mut self.store, block);
+        if self.producer.is_some() {
+            self.final_blocks.push(block.clone());
         }
     }
 
@@ -322,6 +335,7 @@ impl Dissemination {
         ancestors: &[&Block],
         status: SlotStatus,
     ) -> Vec<Arc<Batch>> {
+        self.remove_final_batches();
         let Self { context, store, verifier, producer, .. } = self;
         let producer = producer.as_mut().expect("only a producer builds blocks");
         producer.select_batches(context, store, verifier, slot, ancestors, status)
