@@ -20,7 +20,7 @@ use hinterland_types::{
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use self::resends::INITIAL_RESEND_DELAY;
+use self::resends::{INITIAL_RESEND_DELAY, LastExecuted};
 use crate::clock::Now;
 use crate::resolution::BatchTiming;
 use crate::router::{OpenRequest, Reply, Router, SMALL_BATCH_CONFIRMATIONS, Target};
@@ -69,6 +69,8 @@ struct SignedBatch {
     /// The slot that its first request should reach.
     target_slot: Slot,
     request_count: u32,
+    /// The blocks whose omission has caused a resend.
+    omission_count: u32,
     /// The earliest time of its next request.
     sendable_at: Instant,
 }
@@ -241,7 +243,7 @@ impl<R> Dispatcher<R> {
         let has_foreign_batch = summary.batch_ids.iter().any(is_foreign);
         let mut executed = Vec::new();
         let mut expired = Vec::new();
-        let mut last_executed = None;
+        let mut last_executed = LastExecuted::default();
         let mut suspects = Vec::new();
         let has_ended = |_: &u64, batch: &mut SignedBatch| {
             batch_ids.contains(&batch.id) || batch.expiry_slot <= header.slot
@@ -263,7 +265,10 @@ impl<R> Dispatcher<R> {
             match batch.recipients[..] {
                 // Only a batch that was not resent shows how far the block got in the queues.
                 [recipient] => {
-                    last_executed = Some(sequence);
+                    last_executed.any = Some(sequence);
+                    if header.slot <= batch.target_slot {
+                        last_executed.timely = Some(sequence);
+                    }
                     self.router.record_inclusion(recipient);
                 }
                 // The primary's block was overdue, and a backup has built it.
@@ -321,6 +326,7 @@ impl<R> Dispatcher<R> {
             resend_delay: INITIAL_RESEND_DELAY,
             target_slot,
             request_count: 0,
+            omission_count: 0,
             sendable_at: now.instant,
         };
         self.session.insert_batch(batch);

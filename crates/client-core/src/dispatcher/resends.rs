@@ -15,6 +15,16 @@ pub(super) const INITIAL_RESEND_DELAY: Duration = Duration::from_secs(2);
 const BACKUP_MARGIN: Duration = Duration::from_millis(100);
 /// The network delays within which a stream delivers a batch to every producer.
 const DELIVERY_DELAY_COUNT: u32 = 4;
+/// A batch that is overtaken after this many omissions is more likely in a full block's backlog than lost.
+const MAX_OVERTAKEN_OMISSION_COUNT: u32 = 2;
+
+/// The sequence numbers of the last batches that a block has executed after one request.
+#[derive(Default)]
+pub(super) struct LastExecuted {
+    pub any: Option<u64>,
+    /// Of those in their target slot. The block then had no backlog of this client.
+    pub timely: Option<u64>,
+}
 
 impl<R> Dispatcher<R> {
     /// Queues the batches that a block with free space should have included, and those that have
@@ -24,7 +34,7 @@ impl<R> Dispatcher<R> {
         &mut self,
         now: Now,
         header: &BlockHeader,
-        last_executed: Option<u64>,
+        last_executed: LastExecuted,
         mut suspects: Vec<ProducerIndex>,
     ) {
         let sealed_at = get_slot_time(&self.chain, header.slot);
@@ -42,12 +52,15 @@ impl<R> Dispatcher<R> {
             let Some(acknowledged_at) = batch.acknowledged_at else { continue };
             batch.recipients.retain(|producer| producers.contains(producer));
             let has_every_producer = batch.recipients.len() == producers.len();
-            let may_be_full = is_large || last_executed.is_some_and(|last| last < sequence);
-            let is_congested = may_be_full || is_fallback || is_overloaded || has_every_producer;
+            let is_overtaken = last_executed.timely > Some(sequence)
+                && batch.omission_count < MAX_OVERTAKEN_OMISSION_COUNT;
+            let may_be_full = ((is_large || has_every_producer) && !is_overtaken)
+                || last_executed.any.is_some_and(|last| last < sequence);
+            let is_congested = may_be_full || is_fallback || is_overloaded;
             // A primary that has lost its slot may not have passed its batches on either.
             let needs_no_stream =
                 batch.recipients.contains(&header.producer) || batch.recipients == [primary];
-            let delay = match (is_congested, needs_no_stream) {
+            let delay = match (is_congested, needs_no_stream && !is_large) {
                 (true, _) => batch.resend_delay * (1 + u32::from(is_overloaded || is_late)),
                 (false, true) => Duration::ZERO,
                 (false, false) => parameters.network_delay() * DELIVERY_DELAY_COUNT,
@@ -64,6 +77,7 @@ impl<R> Dispatcher<R> {
             if has_every_producer {
                 batch.recipients.clear();
             }
+            batch.omission_count += 1;
             batch.acknowledged_at = None;
             self.send_queue.insert(sequence);
         }
