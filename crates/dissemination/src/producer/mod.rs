@@ -186,6 +186,18 @@ impl Producer {
             self.pool.is_executed(batch) || is_expired(&context.chain, batch, header.slot.next())
         });
         self.outcomes.handle_final_block(context, block);
+        tracing::debug!(
+            target: "backlog",
+            slot = header.slot.0,
+            confirmation_count = header.confirmation_count,
+            trade_count = header.trade_count,
+            batch_count = block.batches().len(),
+            size_limit = self.get_size_limit(context, &[]),
+            backlog_size = self.pool.size(),
+            unmatched_count = self.unmatched.count_confirmations(),
+            surplus = self.unmatched.totals().surplus,
+            queued_bytes = self.queue.byte_count(),
+        );
 
         let oldest = self.pool.iter_stream(self.stream.id, 0).next();
         self.stream.set_first_needed(oldest.map(|(_, oldest)| oldest.run_indexes.start));
