@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hinterland_types::clock::Instant;
 use hinterland_types::{Batch, BatchError, SubmissionError};
 
-use super::queue::QueuedBatch;
+use super::queued_batch::QueuedBatch;
 use super::{BASE_WINDOW_BYTES, Producer};
 use crate::MAX_RUN_BYTES;
 use crate::context::Context;
@@ -33,10 +33,13 @@ impl Producer {
         }
         let bytes_per_s = self.quorum.get_bytes_per_s(self.stream.id);
         let capacity_bytes = BASE_WINDOW_BYTES + self.stream.estimate_batch_bytes(bytes_per_s);
+        let queued = QueuedBatch::new(context, batch);
         // Everyone waits for the largest signers, so their queues must outlast their clients' backoff.
         let extra_bytes = self.unmatched.get_proportional_share(context, signer, capacity_bytes)
-            + usize::from(self.unmatched.has_counterparts(&batch)) * MATCHING_BATCH_COUNT * length;
-        if !self.queue.has_capacity(&batch, capacity_bytes, extra_bytes) {
+            + usize::from(self.unmatched.is_mostly_matched(&queued))
+                * MATCHING_BATCH_COUNT
+                * length;
+        if !self.queue.has_capacity(&queued.batch, capacity_bytes, extra_bytes) {
             context.counters.refused_batch_count += 1;
             return Err(SubmissionError::Overloaded {
                 signer,
@@ -46,7 +49,6 @@ impl Producer {
         if self.queue.ready_bytes() == 0 {
             self.flush_at = context.now() + self.stream.get_flush_delay(context);
         }
-        let queued = QueuedBatch { batch, admitted_at: context.now() };
         self.queue.push_batch(queued);
         Ok(())
     }

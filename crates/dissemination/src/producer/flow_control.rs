@@ -4,20 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Authority, Batch, Role};
+use hinterland_types::{Authority, Batch};
 
 use super::outcomes::InclusionLimit;
-use super::pool::get_size;
+use super::queued_batch::QueuedBatch;
 use super::stream::Relays;
 use super::{Producer, get_authority};
 use crate::StreamId;
 use crate::context::Context;
 use crate::store::{ChunkStore, Stream};
 
-/// The streams together hold this many blocks of unexecuted batches.
-const BACKLOG_BLOCK_COUNT: usize = 3;
-/// They hold of one signer at most twice what the final blocks of this period have executed.
-const SIGNER_BACKLOG_PERIOD_MS: u64 = 1_000;
 /// A batch is not sent while another stream's unacknowledged copy is younger than this.
 const COPY_TIMEOUT: Duration = Duration::from_millis(500);
 /// Signers are paced for this long after the latest sign of congestion.
@@ -89,21 +85,20 @@ impl Producer {
         let mut batches = Vec::<Arc<Batch>>::new();
         let mut byte_count = 0;
         let run_bytes = self.stream.estimate_run_bytes();
-        let backlog_limit = self.get_backlog_limit(context);
+        let backlog = self.get_backlog_limits(context);
         let is_congested = context.now() < self.congested_until;
-        loop {
-            if is_congested {
-                self.queue.promote_batch(|batch| self.unmatched.has_counterparts(batch));
-            }
-            let Some(next) = self.queue.peek_batch() else { break };
-            if !batches.is_empty() && byte_count + next.batch.encoded_length() > run_bytes {
-                break;
-            }
-            if !self.may_extend_backlog(context, &next.batch, backlog_limit)
-                || self.unmatched.is_ahead(context, next, is_congested)
-            {
+        while self.queue.peek_batch().is_some() {
+            let is_eligible = |queued: &QueuedBatch| {
+                backlog.has_space(&self.pool, &self.unmatched, queued)
+                    && !self.unmatched.is_ahead(context, queued, is_congested)
+            };
+            if !self.queue.promote_batch(is_eligible) {
                 self.queue.pause_signer();
                 continue;
+            }
+            let next = self.queue.peek_batch().expect("a batch is eligible");
+            if !batches.is_empty() && byte_count + next.batch.encoded_length() > run_bytes {
+                break;
             }
             let queued = self.queue.take_batch();
             if self.must_defer(context, &queued.batch, &batches) {
@@ -120,43 +115,6 @@ impl Producer {
     /// Returns whether the links or the blocks carry less than is offered.
     fn is_congested(&self, context: &Context) -> bool {
         self.quorum.is_saturated(context) || self.pool.size() > self.get_size_limit(context, &[])
-    }
-
-    fn get_backlog_limit(&self, context: &Context) -> usize {
-        let max_block_size = context.chain.parameters().max_block_size as usize;
-        (BACKLOG_BLOCK_COUNT * self.get_size_limit(context, &[])).min(2 * max_block_size)
-    }
-
-    /// Without this limit the nodes would receive and verify a whole burst at once, ahead of the other
-    /// signers' batches (`journal/data-path/bursts.md`).
-    pub(super) fn get_signer_backlog_limit(&self, context: &Context) -> usize {
-        let parameters = context.chain.parameters();
-        let block_count = (SIGNER_BACKLOG_PERIOD_MS / parameters.block_interval_ms).max(2) as usize;
-        let sizes = self.recent_sizes.iter().take(block_count).map(|&size| size as usize);
-        (2 * sizes.sum::<usize>()).max(BACKLOG_BLOCK_COUNT * parameters.base_block_size as usize)
-    }
-
-    /// A full backlog holds back neither a stream nor a signer that stays within an equal share of it.
-    /// Thousands of small signers would then take all space that a block frees, so more is reserved for
-    /// the batches that they wait for.
-    fn may_extend_backlog(&self, context: &Context, batch: &Batch, backlog_limit: usize) -> bool {
-        let signer = batch.signer();
-        let producer_count = context.chain.count_nodes(Role::Producer);
-        let own_size = self.pool.get_producer_size(self.stream.id.producer);
-        let signer_share = backlog_limit / 2 / (self.pool.count_signers() + 1);
-        let signer_size = self.pool.get_signer_size(signer);
-        // A larger reserve would not fit into the store beside the largest backlog.
-        let reserve =
-            (backlog_limit / 2).min(context.chain.parameters().max_block_size as usize / 4);
-        let is_below = |limit| self.pool.size() < limit || own_size < limit / producer_count;
-        let has_space = is_below(backlog_limit)
-            || (signer_size + get_size(batch) <= signer_share && own_size < 2 * backlog_limit)
-            || (signer_size < signer_share && is_below(backlog_limit + reserve / 4))
-            || (is_below(backlog_limit + reserve) && self.unmatched.is_mostly_matched(batch));
-        // Other streams may hold forgeries in the signer's name, so they never stop it entirely.
-        let signer_limit = self.get_signer_backlog_limit(context);
-        let own_signer_size = self.pool.get_streamed_size(self.stream.id.producer, signer);
-        has_space && (signer_size < signer_limit || own_signer_size < signer_limit / producer_count)
     }
 
     /// Returns whether another stream is delivering `batch`, or it is a participant's transaction that

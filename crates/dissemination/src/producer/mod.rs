@@ -5,12 +5,14 @@
 //! includes it is final.
 
 mod admission;
+mod backlog;
 mod built_block;
 mod flow_control;
 mod outcomes;
 mod pacing;
 mod pool;
 mod queue;
+mod queued_batch;
 mod quorum;
 mod readiness;
 mod selection;

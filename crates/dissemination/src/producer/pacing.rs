@@ -7,9 +7,9 @@
 
 use std::time::Duration;
 
-use hinterland_types::{Batch, Intent, MAX_BATCH_CONFIRMATIONS, Name};
+use hinterland_types::{MAX_BATCH_CONFIRMATIONS, Name, Role};
 
-use super::queue::QueuedBatch;
+use super::queued_batch::{QueuedBatch, SampledTrade};
 use super::unmatched::{Participant, RECENT_BLOCK_COUNT, Unmatched};
 use crate::context::Context;
 
@@ -20,26 +20,18 @@ const MIN_POOL_SIZE: usize = 10 * MAX_BATCH_CONFIRMATIONS;
 /// The bounds on the part of an allowance that is equal for all. The upper allows one full batch.
 const MIN_BASE_ALLOWANCE: usize = 32;
 const MAX_BASE_ALLOWANCE: usize = 3 * MAX_BATCH_CONFIRMATIONS / 2;
-/// A batch waits at most this long while no counterparty matches a confirmation of its signer.
-const MAX_WAIT: Duration = Duration::from_secs(4);
+/// A batch waits at most this long, unless its counterparties are catching up. Its result then
+/// follows within 5 s.
+const MAX_WAIT: Duration = Duration::from_secs(3);
+/// Once half of the pool is in use, a signer may use this fraction of the next quarter's free space for
+/// confirmations that seem to be withheld.
+const WITHHELD_SHARE_DIVISOR: usize = 12;
 /// Nobody waits for a counterparty without a batch in this time, because it may be waiting too. A
 /// client backs off for up to 1 s.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// The number of trades from which the effect of a batch is estimated.
-const SAMPLE_SIZE: usize = 16;
 
-fn get_pool_size(context: &Context) -> usize {
+pub(super) fn get_pool_size(context: &Context) -> usize {
     (context.directory.settings().pending_quota as usize).clamp(MIN_POOL_SIZE, MAX_POOL_SIZE)
-}
-
-/// Returns the number of trades for which each sample of `batch` stands.
-fn get_stride(batch: &Batch) -> usize {
-    batch.trade_count().div_ceil(SAMPLE_SIZE).max(1)
-}
-
-fn iter_samples(batch: &Batch) -> impl ExactSizeIterator<Item = usize> {
-    let stride = get_stride(batch);
-    (stride / 2..batch.trade_count()).step_by(stride)
 }
 
 impl Unmatched {
@@ -67,100 +59,84 @@ impl Unmatched {
     }
 
     /// Returns whether `queued` would take its signer too far ahead of its counterparties. Without
-    /// congestion, only the quota limits that.
+    /// congestion, that matters only if the counterparties are far behind, as when a client is slow.
     pub fn is_ahead(&self, context: &Context, queued: &QueuedBatch, is_congested: bool) -> bool {
-        let batch = &queued.batch;
         let pool_size = get_pool_size(context);
-        if !is_congested && self.count_confirmations() <= pool_size / 4 {
-            return false;
-        }
-        let Some(signer) = context.directory.find_participant_index(batch.signer()) else {
-            return false;
-        };
+        let is_paced = is_congested || self.totals().surplus > pool_size / 4;
+        let Some(signer) = queued.signer_index.filter(|_| is_paced) else { return false };
         let participant = self.get_participant(signer);
         // A counterparty that has yet to reach a burst in its backlog also seems to withhold it.
+        let free_count = (pool_size * 3 / 4).saturating_sub(self.count_confirmations());
         let counts_withheld = is_congested
-            && self.count_confirmations() > pool_size / 2
-            && participant.unmatched_count > pool_size / 50;
+            && free_count < pool_size / 4
+            && participant.unmatched_count > free_count / WITHHELD_SHARE_DIVISOR;
         let surplus =
             if counts_withheld { participant.unmatched_count } else { participant.surplus };
-        let allowance = self.get_allowance(context, participant);
-        // With spare capacity, other members' confirmations must not tie a signer to a slow counterparty.
-        let follows_matches = is_congested || participant.unmatched_count > pool_size / 4;
-        let is_overdue = match follows_matches {
-            true => {
-                context.now() >= queued.admitted_at.max(participant.matched_at) + MAX_WAIT
-                    && self.totals().surplus < pool_size / 3
-            }
-            false => context.now() >= queued.admitted_at + MAX_WAIT,
+        // All producers see the same remainder, so only the signer's next batch may use it up. It may
+        // also exceed it, or two signers with large batches would wait for each other.
+        let is_next = (participant.latest_nonce)
+            .is_none_or(|latest| queued.batch.nonce().get_sequence_distance(latest) <= 1);
+        let max_growth = match self.get_allowance(context, participant).checked_sub(surplus) {
+            Some(remainder) if is_next => remainder + participant.recent_match_count,
+            Some(remainder) => remainder / context.chain.count_nodes(Role::Producer),
+            None => 0,
         };
-        if is_overdue || surplus + batch.trade_count() <= allowance {
+        if queued.batch.trade_count() <= max_growth
+            || self.estimate_growth(context, signer, queued, counts_withheld) <= max_growth
+        {
             return false;
         }
-        // Two signers whose batches exceed their allowances would otherwise wait for each other.
-        let max_growth = (allowance.checked_sub(surplus))
-            .map_or(0, |remainder| remainder + participant.recent_match_count);
-        self.estimate_growth(context, signer, batch, counts_withheld) > max_growth
+        let is_far_behind = |trade: &SampledTrade| {
+            let pair = trade.counterparty.map(|index| self.get_pair(signer, index));
+            pair.is_some_and(|pair| pair.get_surplus() > pool_size / 50)
+        };
+        let waiting_since = match is_congested || queued.sample.iter().any(is_far_behind) {
+            true => queued.admitted_at.max(participant.matched_at),
+            false => queued.admitted_at,
+        };
+        counts_withheld || context.now() < waiting_since + MAX_WAIT
     }
 
-    /// Returns whether the counterparts of the first, middle and last trade of `batch` are in a stream.
-    pub fn has_counterparts(&self, batch: &Batch) -> bool {
-        let identities = &batch.get_digests().identities;
-        let samples = [identities.first(), identities.get(identities.len() / 2), identities.last()];
-        samples
-            .into_iter()
-            .all(|sample| sample.is_some_and(|&identity| self.find_signer(identity).is_some()))
+    /// Returns whether the streams hold the counterparts of at least about half of the trades of `queued`.
+    pub fn is_mostly_matched(&self, queued: &QueuedBatch) -> bool {
+        let is_matched = |trade: &&SampledTrade| self.find_signer(trade.identity).is_some();
+        queued.sample.iter().filter(is_matched).count() >= queued.sample.len().div_ceil(2).max(1)
     }
 
-    /// Returns whether the streams hold the counterparts of at least about half of the trades of `batch`.
-    pub fn is_mostly_matched(&self, batch: &Batch) -> bool {
-        let identities = &batch.get_digests().identities;
-        let samples = iter_samples(batch);
-        let min_count = samples.len().div_ceil(2).max(1);
-        samples.filter(|&index| self.find_signer(identities[index]).is_some()).count() >= min_count
-    }
-
-    /// Estimates what `batch` would add to the surplus of `signer`, less what it would match.
+    /// Estimates what `queued` would add to the surplus of `signer`, less what it would match.
     fn estimate_growth(
         &self,
         context: &Context,
         signer: usize,
-        batch: &Batch,
+        queued: &QueuedBatch,
         counts_withheld: bool,
     ) -> usize {
-        if batch.intent() == Intent::Withdraw {
-            return 0;
-        }
-        let stride = get_stride(batch);
-        let mut match_count = 0;
-        let mut counterparties = Vec::with_capacity(SAMPLE_SIZE);
-        for trade_index in iter_samples(batch) {
-            let trade = batch.get_trade(trade_index);
-            match self.find_signer(batch.get_digests().identities[trade_index]) {
-                Some(first_signer) => match_count += stride * usize::from(first_signer != signer),
-                None if trade.has_party(batch.signer()) => {
-                    let name =
-                        if *trade.buyer == batch.signer() { trade.seller } else { trade.buyer };
-                    counterparties.extend(context.directory.find_participant_index(*name));
-                }
-                None => {}
-            }
-        }
-        counterparties.retain(|&index| {
-            let streamed_at = self.get_participant(index).streamed_at;
+        let is_active = |&counterparty: &usize| {
+            let streamed_at = self.get_participant(counterparty).streamed_at;
             streamed_at.is_some_and(|streamed_at| context.now() < streamed_at + SILENCE_TIMEOUT)
-        });
-        counterparties.sort_unstable();
-        let additions = counterparties.chunk_by(usize::eq).map(|samples| {
-            let size = stride * samples.len();
-            match self.get_surplus_capacity(signer, samples[0]) {
-                _ if counts_withheld => size,
-                // A single sample also stands for the counterparties that the others have missed.
-                1.. if samples.len() == 1 => size,
-                capacity => size.min(capacity),
+        };
+        let (mut match_count, mut addition) = (0, 0);
+        for trades in queued.sample.chunk_by(|left, right| left.counterparty == right.counterparty)
+        {
+            let mut new_count = 0;
+            for trade in trades {
+                match self.find_signer(trade.identity) {
+                    Some(first_signer) => match_count += usize::from(first_signer != signer),
+                    None => new_count += 1,
+                }
             }
-        });
-        additions.sum::<usize>().saturating_sub(match_count)
+            let counterparty = trades[0].counterparty.filter(|_| new_count > 0).filter(is_active);
+            let size = queued.scale_count(new_count);
+            addition += match counterparty.map(|index| self.get_pair(signer, index).get_capacity())
+            {
+                None => 0,
+                Some(_) if counts_withheld => size,
+                // A single trade also stands for the counterparties that the sample has missed.
+                Some(1..) if new_count == 1 => size,
+                Some(capacity) => size.min(capacity),
+            };
+        }
+        addition.saturating_sub(queued.scale_count(match_count))
     }
 }
 

@@ -4,11 +4,11 @@
 //! and the lowest tag goes next. A small batch therefore passes the large ones that are waiting.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use hinterland_types::clock::Instant;
 use hinterland_types::{Batch, Name, Nonce, Slot};
 
+use super::queued_batch::QueuedBatch;
 use crate::BatchKey;
 use crate::manifest::get_batch_key;
 
@@ -17,9 +17,11 @@ const MAX_TOTAL_BYTES: usize = 128 << 20;
 /// The capacity is this many times larger for a batch that a later one of its signer has overtaken.
 /// Both sides of a trade confirm in about the same order, so each gap leaves a batch of trades pending.
 const OVERTAKEN_CAPACITY_FACTOR: usize = 4;
-
+/// A batch that is this many times shorter than the mean in its signer's queue is always admitted, so
+/// that a file does not shut out its signer's withdrawals. Each such batch lowers the mean.
+const SMALL_BATCH_DIVISOR: usize = 16;
 /// The number of a signer's first batches that `promote_batch` examines.
-const MAX_PROMOTION_DISTANCE: usize = 8;
+const MAX_PROMOTION_DISTANCE: usize = 64;
 
 /// What a batch reveals of the order in which its client has signed it.
 #[derive(Clone, Copy)]
@@ -36,12 +38,6 @@ impl SigningOrder {
 
 fn get_order(batch: &Batch) -> SigningOrder {
     SigningOrder { expiry_slot: batch.expiry_slot(), nonce: batch.nonce() }
-}
-
-#[derive(Clone)]
-pub(super) struct QueuedBatch {
-    pub batch: Arc<Batch>,
-    pub admitted_at: Instant,
 }
 
 #[derive(Default)]
@@ -113,7 +109,11 @@ impl Queue {
         let signer_bytes = queue.map_or(0, |queue| queue.byte_count);
         let is_below_share =
             signer_bytes <= capacity_bytes / (self.signers.len() + 1) + extra_bytes;
-        self.byte_count < MAX_TOTAL_BYTES && (self.byte_count < capacity_bytes || is_below_share)
+        let is_small = queue.is_some_and(|queue| {
+            SMALL_BATCH_DIVISOR * batch.encoded_length() * queue.batches.len() < queue.ready_bytes
+        });
+        self.byte_count < MAX_TOTAL_BYTES
+            && (self.byte_count < capacity_bytes || is_below_share || is_small)
     }
 
     pub fn get_oldest_admission(&self) -> Option<Instant> {
@@ -159,23 +159,18 @@ impl Queue {
         self.turns.first().map(|(_, signer)| &self.signers[signer].batches[0])
     }
 
-    /// Moves the first batch that `is_preferred` to the front of the queue of the next signer. Only
-    /// plain confirmations change their order, so that no correction overtakes what it corrects.
-    pub fn promote_batch(&mut self, is_preferred: impl Fn(&Batch) -> bool) {
-        let Some((_, signer)) = self.turns.first() else { return };
+    /// Moves the next signer's first batch that `is_eligible` to the front of its queue, if it may pass
+    /// the others. Returns whether the batch of `peek_batch` is then eligible.
+    pub fn promote_batch(&mut self, is_eligible: impl Fn(&QueuedBatch) -> bool) -> bool {
+        let Some((_, signer)) = self.turns.first() else { return false };
         let batches =
             &mut self.signers.get_mut(signer).expect("a signer with a turn has a queue").batches;
-        if batches.len() == 1 {
-            return;
-        }
-        let first_batches =
-            batches.iter().take(MAX_PROMOTION_DISTANCE).map(|queued| &*queued.batch);
-        let index = first_batches
-            .take_while(|batch| batch.intent().to_original().is_confirm())
-            .position(is_preferred);
-        if let Some(queued) = index.and_then(|index| batches.remove(index)) {
-            batches.push_front(queued);
-        }
+        let index = batches.iter().take(MAX_PROMOTION_DISTANCE).position(is_eligible);
+        let may_pass = |&index: &usize| {
+            batches[index].may_pass(batches.range(..index).map(|queued| &*queued.batch))
+        };
+        let promoted = index.filter(may_pass).and_then(|index| batches.remove(index));
+        promoted.map(|queued| batches.push_front(queued)).is_some()
     }
 
     /// Takes the batch of `peek_batch`. The caller passes it to `release_batch` or `defer_batch`.

@@ -6,11 +6,11 @@ use std::time::Duration;
 use hinterland_types::clock::Time;
 use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, get_utility_name};
 use hinterland_types::{
-    BatchContent, BlockHeader, Nonce, Regions, SessionId, Topology, compute_payload_root,
+    BatchContent, BlockHeader, Intent, Nonce, Regions, SessionId, Topology, compute_payload_root,
 };
 
 use super::outcomes::InclusionLimit;
-use super::queue::QueuedBatch;
+use super::queued_batch::QueuedBatch;
 use super::*;
 use crate::verification::Verifier;
 use crate::{Manifest, SlotStatus};
@@ -58,7 +58,7 @@ fn fill_queue(queue: &mut Queue, signer: u16, capacity_in_batches: usize) -> usi
 }
 
 fn push_batch(queue: &mut Queue, batch: Arc<Batch>) {
-    queue.push_batch(QueuedBatch { batch, admitted_at: Instant::default() });
+    queue.push_batch(QueuedBatch::new(&create_context(), batch));
 }
 
 fn pop_batch(queue: &mut Queue) -> Option<Arc<Batch>> {
@@ -140,12 +140,35 @@ fn paused_signer_is_skipped_and_does_not_delay_a_small_one_once_it_is_resumed() 
 }
 
 #[test]
-fn preferred_batch_passes_up_to_seven_batches_of_its_signer() {
-    for (preferred_slot, expected_slot) in [(7, 7), (8, 0)] {
+fn eligible_batch_passes_up_to_63_batches_of_its_signer() {
+    for (eligible_slot, expected_slot) in [(63, 63), (64, 0)] {
         let mut queue = Queue::default();
-        (0..10).for_each(|index| push_batch(&mut queue, create_batch(0, 1, index)));
-        queue.promote_batch(|batch| batch.expiry_slot() == Slot(preferred_slot));
+        (0..70).for_each(|index| push_batch(&mut queue, create_batch(0, 1, index)));
+        let is_promoted =
+            queue.promote_batch(|queued| queued.batch.expiry_slot() == Slot(eligible_slot));
+        assert_eq!(is_promoted, eligible_slot == expected_slot);
         assert_eq!(pop_batch(&mut queue).unwrap().expiry_slot(), Slot(expected_slot));
+    }
+}
+
+fn create_withdrawal(trade_id: &str) -> Arc<Batch> {
+    let signer = get_utility_name(0);
+    let trades = vec![FIXTURE.create_trade(trade_id, 0, 1)];
+    let content = BatchContent { signer, nonce: Nonce::ZERO, expiry_slot: Slot(200), trades };
+    let key = &FIXTURE.member_keys[&signer];
+    Batch::sign_with_intent(&FIXTURE.chain, key, content, Intent::Withdraw).into()
+}
+
+#[test]
+fn withdrawal_enters_a_full_queue_and_passes_all_but_the_confirmation_of_its_trade() {
+    for (trade_id, expected) in [("other", true), ("000000007", false)] {
+        let mut queue = Queue::default();
+        (0..5).for_each(|index| push_batch(&mut queue, create_batch(0, 1_000, index)));
+        let withdrawal = create_withdrawal(trade_id);
+        assert!(queue.has_capacity(&withdrawal, 0, 0));
+        assert!(!queue.has_capacity(&create_batch(0, 100, 200), 0, 0));
+        push_batch(&mut queue, withdrawal.clone());
+        assert_eq!(queue.promote_batch(|queued| queued.batch == withdrawal), expected);
     }
 }
 
@@ -262,7 +285,7 @@ fn full_backlog_is_not_scanned_after_each_event_and_delays_no_eligible_batch() {
     let mut store = ChunkStore::default();
     let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into(), false);
     producer.send_due_chunks(&mut context, &mut store);
-    let batch_count = producer.get_signer_backlog_limit(&context).div_ceil(1_000) as u64;
+    let batch_count = producer.get_backlog_limits(&context).signer_limit.div_ceil(1_000) as u64;
     let backlog: Vec<_> = (0..batch_count).map(|index| create_batch(0, 1_000, 9 + index)).collect();
     for batch in &backlog {
         // A separate store keeps these runs out of the stream's window.

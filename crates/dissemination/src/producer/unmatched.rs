@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, IdentityDigest, Intent};
+use hinterland_types::{Batch, IdentityDigest, Intent, Nonce};
 
 use super::readiness::{BatchNumber, Readiness};
 use crate::context::Context;
@@ -37,7 +37,7 @@ struct Confirmation {
 
 /// The confirmations of one signer for trades with one counterparty.
 #[derive(Default, Clone, Copy)]
-struct Pair {
+pub(super) struct Pair {
     unmatched_count: usize,
     recent_match_count: usize,
 }
@@ -47,8 +47,13 @@ impl Pair {
         MIN_PAIR_SURPLUS + SURPLUS_PER_MATCH * self.recent_match_count
     }
 
-    fn get_surplus(&self) -> usize {
+    pub fn get_surplus(&self) -> usize {
         self.unmatched_count.min(self.get_surplus_limit())
+    }
+
+    /// Returns how many further confirmations would add to the surplus.
+    pub fn get_capacity(&self) -> usize {
+        self.get_surplus_limit() - self.get_surplus()
     }
 }
 
@@ -61,11 +66,13 @@ pub(super) struct Participant {
     pub recent_match_count: usize,
     /// When its latest batch entered a stream.
     pub streamed_at: Option<Instant>,
+    /// The nonce of its batch with the greatest sequence number, or of a later one of another session.
+    pub latest_nonce: Option<Nonce>,
     /// When a counterparty last matched one of its confirmations.
     pub matched_at: Instant,
 }
 
-/// Sums over all participants, as of the latest final block.
+/// Sums over all participants. Except for `surplus`, they are as of the latest final block.
 #[derive(Default, Clone, Copy)]
 pub(super) struct Totals {
     pub surplus: usize,
@@ -113,11 +120,8 @@ impl Unmatched {
         self.confirmations.get(&get_key(identity)).map(|found| found.pair[0] as usize)
     }
 
-    /// Returns how many further confirmations with `counterparty` would add to the surplus of `signer`.
-    pub fn get_surplus_capacity(&self, signer: usize, counterparty: usize) -> usize {
-        let key = [signer as u32, counterparty as u32];
-        let pair = self.pairs.get(&key).copied().unwrap_or_default();
-        pair.get_surplus_limit() - pair.get_surplus()
+    pub fn get_pair(&self, signer: usize, counterparty: usize) -> Pair {
+        self.pairs.get(&[signer as u32, counterparty as u32]).copied().unwrap_or_default()
     }
 
     /// Records a verified batch that has entered a stream or a final block for the first time.
@@ -126,7 +130,11 @@ impl Unmatched {
         let Some(signer) = directory.find_participant_index(batch.signer()) else { return };
         let Ok(trades) = batch.resolve_trades(&context.chain, directory) else { return };
         self.participants.resize(directory.participants().len(), Participant::default());
-        self.participants[signer].streamed_at = Some(context.now());
+        let participant = &mut self.participants[signer];
+        participant.streamed_at = Some(context.now());
+        let is_later = |latest: &Nonce| latest.get_sequence_distance(batch.nonce()) > 0;
+        participant.latest_nonce =
+            participant.latest_nonce.filter(is_later).or(Some(batch.nonce()));
         let is_withdrawal = batch.intent() == Intent::Withdraw;
         let has_space = self.confirmations.len() < MAX_UNMATCHED_COUNT;
         let batch_number = self.readiness.get_next_number();
@@ -142,6 +150,7 @@ impl Unmatched {
                     let is_awaited = counts.unmatched_count < counts.get_surplus_limit();
                     counts.unmatched_count += 1;
                     self.participants[signer].surplus += usize::from(is_awaited);
+                    self.totals.surplus += usize::from(is_awaited);
                     awaited_count += usize::from(is_awaited);
                     let awaiting_batch = is_awaited.then_some(batch_number);
                     entry.insert(Confirmation {
@@ -179,10 +188,11 @@ impl Unmatched {
         }
         let pair = self.pairs.get_mut(&confirmation.pair).expect("every confirmation is counted");
         let first_signer = &mut self.participants[confirmation.pair[0] as usize];
-        first_signer.surplus -= pair.get_surplus();
+        let old_surplus = pair.get_surplus();
         pair.unmatched_count -= 1;
         pair.recent_match_count += usize::from(second_signer.is_some());
-        first_signer.surplus += pair.get_surplus();
+        first_signer.surplus = first_signer.surplus - old_surplus + pair.get_surplus();
+        self.totals.surplus = self.totals.surplus - old_surplus + pair.get_surplus();
         if let Some(index) = second_signer {
             first_signer.matched_at = now;
             first_signer.recent_match_count += 1;

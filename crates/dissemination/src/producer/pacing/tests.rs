@@ -1,9 +1,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use hinterland_types::Slot;
 use hinterland_types::clock::Instant;
 use hinterland_types::testing::{get_utility_name, parse_name};
+use hinterland_types::{Batch, BatchContent, Nonce, SessionId, Slot};
 
 use super::super::tests::{FIXTURE, create_context};
 use super::*;
@@ -50,7 +50,7 @@ impl Streams {
     }
 
     fn is_batch_ahead(&self, batch: Arc<Batch>, is_congested: bool) -> bool {
-        let queued = QueuedBatch { batch, admitted_at: Instant::default() };
+        let queued = QueuedBatch::new(&create_context(), batch);
         self.unmatched.is_ahead(&self.context, &queued, is_congested)
     }
 }
@@ -123,10 +123,10 @@ fn nobody_waits_for_a_silent_counterparty() {
 }
 
 #[test]
-fn batch_waits_4_s_while_no_confirmation_of_its_signer_is_matched() {
+fn batch_waits_3_s_while_no_confirmation_of_its_signer_is_matched() {
     let mut streams = Streams::start();
     streams.record_trades(1, [0, 1], 1_000..4_000);
-    for (time_ms, expected) in [(3_999, true), (4_000, false)] {
+    for (time_ms, expected) in [(2_999, true), (3_000, false)] {
         streams.set_time(time_ms);
         streams.record_trades(0, [0, 2], 1_000..1_001);
         assert_eq!(streams.is_ahead(1, [0, 1], 4_000), expected, "time_ms is {time_ms}");
@@ -142,17 +142,57 @@ fn signer_near_the_quota_waits_for_a_counterparty_that_follows_even_without_cong
 }
 
 #[test]
-fn without_congestion_the_confirmations_of_others_hold_a_batch_for_at_most_4_s() {
+fn without_congestion_the_confirmations_of_others_hold_a_batch_for_at_most_3_s() {
     let mut streams = Streams::start();
-    streams.record_trades(2, [2, 3], 0..130_000);
+    streams.record_trades(2, [2, 3], 0..140_000);
+    streams.record_trades(3, [2, 3], 0..10_000);
     streams.record_trades(1, [0, 1], 1_000..9_000);
-    streams.set_time(3_500);
+    streams.set_time(2_500);
     streams.record_trades(0, [0, 1], 1_000..1_100);
-    for (time_ms, expected) in [(3_999, true), (4_000, false)] {
+    for (time_ms, expected) in [(2_999, true), (3_000, false)] {
         streams.set_time(time_ms);
         let is_ahead = streams.is_batch_ahead(sign_trades(1, [0, 1], 9_000..10_000), false);
         assert_eq!(is_ahead, expected, "time_ms is {time_ms}");
     }
+}
+
+#[test]
+fn without_congestion_withheld_confirmations_do_not_tie_their_signer_to_a_slow_counterparty() {
+    let mut streams = Streams::start();
+    streams.record_trades(1, [1, 2], 0..260_000);
+    streams.record_trades(1, [0, 1], 1_000..9_000);
+    streams.unmatched.handle_final_block();
+    assert!(!streams.is_batch_ahead(sign_trades(1, [0, 1], 9_000..10_000), false));
+}
+
+#[test]
+fn without_congestion_a_counterparty_that_is_far_behind_holds_other_trades_for_at_most_3_s() {
+    let mut streams = Streams::start();
+    streams.record_trades(1, [0, 1], 1_000..140_000);
+    streams.set_time(3_000);
+    streams.record_trades(0, [0, 1], 1_000..10_000);
+    streams.record_trades(2, [0, 2], 1_000..1_001);
+    let is_ahead =
+        |parties| streams.is_batch_ahead(sign_trades(1, parties, 140_000..140_010), false);
+    assert_eq!([[0, 1], [1, 2]].map(is_ahead), [true, false]);
+}
+
+#[test]
+fn only_the_next_batch_of_a_signer_may_use_up_its_allowance() {
+    let mut streams = Streams::start();
+    let sign_numbered = |number: u16, trade_count| {
+        let first = 1_000 * usize::from(number);
+        let content = sign_trades(1, [0, 1], first..first + trade_count).to_content();
+        let nonce = Nonce::ZERO.with_sequence_number(SessionId::ZERO, number);
+        let key = &FIXTURE.member_keys[&content.signer];
+        Arc::new(Batch::sign(&FIXTURE.chain, key, BatchContent { nonce, ..content }))
+    };
+    for number in [5, 3] {
+        streams.unmatched.record_batch(&streams.context, &sign_numbered(number, 1));
+    }
+    let is_ahead = |(number, size)| streams.is_batch_ahead(sign_numbered(number, size), true);
+    let cases = [(4, 1_000), (6, 1_000), (7, 1_000), (7, 100)];
+    assert_eq!(cases.map(is_ahead), [false, false, true, false]);
 }
 
 #[test]
