@@ -1,9 +1,11 @@
 //! The batches of all streams that no final block has executed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use hinterland_types::clock::Instant;
 use hinterland_types::{Batch, BatchId, Block, Chain, Name, ProducerIndex, Slot};
 
@@ -36,16 +38,17 @@ pub(super) struct Candidate {
     pub run_length: usize,
 }
 
+/// No result depends on the order of the hash tables.
 #[derive(Default)]
 pub(super) struct Pool {
     candidates: BTreeMap<Location, Candidate>,
-    locations: BTreeMap<BatchId, Vec<Location>>,
-    /// The unexpired batches of the final blocks, ordered by expiry.
-    executed: BTreeSet<(Slot, BatchId)>,
+    locations: HashMap<BatchId, Vec<Location>>,
+    /// The unexpired batches of the final blocks, by expiry.
+    executed: BTreeMap<Slot, HashSet<BatchId>>,
     size: usize,
-    signer_sizes: BTreeMap<Name, usize>,
-    producer_sizes: BTreeMap<ProducerIndex, usize>,
-    streamed_sizes: BTreeMap<(ProducerIndex, Name), usize>,
+    signer_sizes: HashMap<Name, usize>,
+    producer_sizes: HashMap<ProducerIndex, usize>,
+    streamed_sizes: HashMap<(ProducerIndex, Name), usize>,
 }
 
 impl Pool {
@@ -71,7 +74,7 @@ impl Pool {
     }
 
     pub fn is_executed(&self, batch: &Batch) -> bool {
-        self.executed.contains(&(batch.expiry_slot(), batch.id()))
+        self.executed.get(&batch.expiry_slot()).is_some_and(|ids| ids.contains(&batch.id()))
     }
 
     /// Iterates over the candidates of `stream` whose runs end at or after the chunk `first_index`.
@@ -174,18 +177,18 @@ impl Pool {
     /// Removes the batches that the final `block` has executed or outlived.
     pub fn remove_final_batches(&mut self, chain: &Chain, block: &Block) {
         for batch in block.batches() {
-            self.executed.insert((batch.expiry_slot(), batch.id()));
+            self.executed.entry(batch.expiry_slot()).or_default().insert(batch.id());
             for location in self.locations.get(&batch.id()).cloned().unwrap_or_default() {
                 self.remove_candidate(location);
             }
         }
         let next_slot = block.header().slot.next();
-        self.executed = self.executed.split_off(&(next_slot, BatchId::ZERO));
+        self.executed = self.executed.split_off(&next_slot);
         self.remove_matching(|_, batch| is_expired(chain, batch, next_slot));
     }
 }
 
-fn subtract_size<K: Ord + Copy>(sizes: &mut BTreeMap<K, usize>, key: K, size: usize) {
+fn subtract_size<K: Eq + Hash>(sizes: &mut HashMap<K, usize>, key: K, size: usize) {
     let total = sizes.get_mut(&key).expect("every candidate is counted");
     *total -= size;
     if *total == 0 {

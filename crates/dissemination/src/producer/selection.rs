@@ -1,13 +1,15 @@
 //! Selects the batches of a block from the candidates in the pool.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use hinterland_types::clock::Instant;
 use hinterland_types::{Batch, Block, MAX_BLOCK_BYTES, Name, RECENT_SIZE_COUNT, Role, Slot};
 
 use super::Producer;
 use super::outcomes::InclusionLimit;
+use super::pacing::get_pool_size;
 use super::pool::{Candidate, Location, get_size};
 use crate::acknowledgement::MIN_SIZE_LIMIT;
 use crate::context::Context;
@@ -19,6 +21,8 @@ use crate::{SlotStatus, StreamId};
 /// One signer gets this fraction of what a quorum replays in time, because all others in the block wait
 /// for its build and its replay (`journal/data-path/bursts.md`).
 const SIGNER_SHARE_DIVISOR: u32 = 4;
+/// The confirmations that pass the backlog become pending, so they may use this fraction of the pool.
+const PRIORITY_POOL_DIVISOR: usize = 20;
 
 /// A block of up to this size executes stream by stream, which gives the shortest manifest.
 const MAX_SEQUENTIAL_SIZE: usize = 50_000;
@@ -39,9 +43,9 @@ impl Producer {
     ) -> Vec<Arc<Batch>> {
         self.send_queued_batches(context, store, 1);
         let included = ancestors.iter().flat_map(|block| block.batches());
-        let included: BTreeSet<_> = included.map(|batch| batch.id()).collect();
+        let included: HashSet<_> = included.map(|batch| batch.id()).collect();
         let mut candidates = Selection::new();
-        let mut selected_keys = BTreeSet::new();
+        let mut selected_keys = HashSet::default();
         // The own stream comes first, so that the block takes its copy of a batch.
         let mut streams: Vec<_> = store.streams.iter().collect();
         streams.sort_by_key(|&(&id, _)| id != self.stream.id);
@@ -76,7 +80,11 @@ impl Producer {
                 .find_ready_time(&candidate.batch)
                 .unwrap_or(candidate.arrived_at)
         };
-        let limits = Limits { size_limit, signer_limit: signer_limit as usize };
+        let limits = Limits {
+            size_limit,
+            signer_limit: signer_limit as usize,
+            priority_limit: get_pool_size(context) / PRIORITY_POOL_DIVISOR,
+        };
         let is_full = reduce_to_limits(&mut candidates, limits, context.now(), get_ready_time);
         order_candidates(context, slot, &mut candidates);
         self.selection = (candidates, is_full && !is_limited);
@@ -139,49 +147,63 @@ fn order_candidates(context: &Context, slot: Slot, candidates: &mut Selection) {
 #[derive(Clone, Copy)]
 struct Limits {
     size_limit: usize,
-    /// A signer stops here if another has less waiting, and would be delayed by the replay of the rest.
+    /// A signer stops here if others have less waiting, also in sum, and would be delayed by the replay
+    /// of the rest.
     signer_limit: usize,
+    /// The smallest signers get half of the block, and at most this.
+    priority_limit: usize,
 }
 
 /// Reduces `candidates` to the limits, and keeps their order. Returns whether it has omitted any.
 ///
-/// The batch with the earliest ready time always goes, even beyond the limit. Up to half of the block
-/// then goes to the signers with the least waiting, so that a burst delays only its sender. Beyond an
-/// equal share, their batches must be ready. The rest goes in order of the ready times, which are about
-/// the same for both sides of a trade.
+/// The batch with the earliest ready time always goes, even beyond the limit. The signers with the least
+/// waiting follow, so that a burst delays only its sender. Beyond an equal share, their batches must be
+/// ready. The rest goes in order of the ready times, which are about the same for both sides of a trade.
 fn reduce_to_limits(
     candidates: &mut Selection,
-    Limits { size_limit, signer_limit }: Limits,
+    Limits { size_limit, signer_limit, priority_limit }: Limits,
     now: Instant,
     get_ready_time: impl Fn(&Candidate) -> Instant,
 ) -> bool {
-    let mut signer_sizes = BTreeMap::<Name, usize>::new();
+    let mut signer_sizes = HashMap::<Name, usize>::default();
+    let mut total_bytes = 0;
     for (_, Candidate { batch, .. }) in candidates.iter() {
         *signer_sizes.entry(batch.signer()).or_default() += get_size(batch);
+        total_bytes += batch.encoded_length();
     }
-    let mut by_age: Vec<_> =
-        candidates.iter().map(|(_, candidate)| candidate).enumerate().collect();
-    by_age.sort_by_cached_key(|(_, candidate)| get_ready_time(candidate));
-    let equal_share = size_limit / 2 / signer_sizes.len().max(1);
+    let iter_sizes = || signer_sizes.values().copied();
+    let signer_limit = match iter_sizes().filter(|&size| size < signer_limit).sum() {
+        0 => usize::MAX,
+        small_signers_size => signer_limit.max(small_signers_size),
+    };
+    if iter_sizes().sum::<usize>() <= size_limit
+        && iter_sizes().all(|size| size <= signer_limit)
+        && total_bytes <= MAX_BLOCK_BYTES
+    {
+        return false;
+    }
+    let mut by_age = Vec::from_iter(candidates.iter().enumerate().map(|(index, (_, candidate))| {
+        (get_ready_time(candidate), index, signer_sizes[&candidate.batch.signer()])
+    }));
+    by_age.sort_unstable();
+    let priority_limit = priority_limit.min(size_limit / 2);
+    let equal_share = size_limit / 2 / signer_sizes.len();
     let mut by_signer = by_age.clone();
-    by_signer.retain(|(_, candidate)| {
-        signer_sizes[&candidate.batch.signer()] <= equal_share || get_ready_time(candidate) <= now
-    });
-    by_signer.sort_by_cached_key(|(_, candidate)| signer_sizes[&candidate.batch.signer()]);
+    by_signer.retain(|&(ready_at, _, signer_size)| signer_size <= equal_share || ready_at <= now);
+    by_signer.sort_by_key(|&(_, _, signer_size)| signer_size);
 
     let mut is_selected = vec![false; candidates.len()];
     let mut size = 0;
     let mut byte_count = 0;
-    let has_small_signer = signer_sizes.values().any(|&size| size < signer_limit);
-    let mut selected_sizes = BTreeMap::<Name, usize>::new();
-    let oldest = &by_age[..by_age.len().min(1)];
+    let mut selected_sizes = HashMap::<Name, usize>::default();
     for (order, limit) in
-        [(oldest, usize::MAX), (&by_signer, size_limit / 2), (&by_age, size_limit)]
+        [(&by_age[..1], usize::MAX), (&by_signer, priority_limit), (&by_age, size_limit)]
     {
-        for &(index, Candidate { batch, .. }) in order {
+        for &(_, index, _) in order {
+            let batch = &candidates[index].1.batch;
             let selected_size = selected_sizes.entry(batch.signer()).or_default();
             let is_excess = *selected_size >= signer_limit && batch.transaction().is_none();
-            if is_selected[index] || (is_excess && has_small_signer) {
+            if is_selected[index] || is_excess {
                 continue;
             }
             if size + get_size(batch) > limit

@@ -39,7 +39,7 @@ fn list_remaining(signers: &[u16], block_limit: usize, signer_limit: usize) -> V
         create_candidate(0, index, create_batch(signer, 1, 1), 100 - index)
     }));
     let size = get_size(&candidates[0].1.batch);
-    let limits = Limits { size_limit: block_limit * size, signer_limit: signer_limit * size };
+    let limits = Limits { size_limit: block_limit * size, signer_limit: signer_limit * size, priority_limit: 3 * size };
     let get_ready_time = |candidate: &Candidate| {
         let is_waiting = candidate.batch.signer() == get_utility_name(3);
         candidate.arrived_at + Duration::from_secs(is_waiting.into())
@@ -59,6 +59,17 @@ fn burst_keeps_its_oldest_batches_and_is_limited_only_while_a_small_signer_waits
 #[test]
 fn full_block_gives_half_to_the_smallest_signers_and_the_rest_to_the_oldest_batches() {
     assert_eq!(list_remaining(&[2, 1, 1, 1, 0, 0, 0, 0, 0, 0], 6, 100), [0, 3, 6, 7, 8, 9]);
+}
+
+#[test]
+fn smallest_signers_pass_the_older_batches_only_up_to_the_priority_limit() {
+    let signers = [[1; 5].as_slice(), &[0; 10]].concat();
+    assert_eq!(list_remaining(&signers, 10, 100), [3, 4, 7, 8, 9, 10, 11, 12, 13, 14]);
+}
+
+#[test]
+fn party_to_all_trades_gets_as_much_as_its_counterparties_together() {
+    assert_eq!(list_remaining(&[1, 2, 4, 0, 0, 0, 0], 100, 2), [0, 1, 2, 4, 5, 6]);
 }
 
 #[test]
