@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Parameters, Role};
+use hinterland_types::{BlockHeader, Parameters, Role};
 
 use crate::context::Context;
 use crate::producer::BASE_WINDOW_BYTES;
@@ -36,14 +36,11 @@ impl Acknowledger {
         *self.new_bytes.get_or_insert(0) += byte_count;
     }
 
-    pub fn record_replay(
-        &mut self,
-        context: &Context,
-        confirmation_count: u32,
-        duration: Duration,
-    ) {
+    pub fn record_replay(&mut self, context: &Context, header: &BlockHeader, duration: Duration) {
         let budget = context.get_slot_budget() * 4 / 5;
-        self.capacity.update(context.chain.parameters(), confirmation_count, duration, budget);
+        let replay =
+            Replay { size: header.confirmation_count, trade_count: header.trade_count, duration };
+        self.capacity.update(context.chain.parameters(), replay, budget);
         self.record_progress(0);
     }
 
@@ -71,6 +68,13 @@ impl Acknowledger {
     }
 }
 
+struct Replay {
+    size: u32,
+    /// The trades that have got a result.
+    trade_count: u32,
+    duration: Duration,
+}
+
 /// The size of the block whose replay would fill the budget.
 struct ReplayCapacity {
     estimate: u32,
@@ -79,20 +83,28 @@ struct ReplayCapacity {
 }
 
 impl ReplayCapacity {
-    fn update(&mut self, parameters: &Parameters, size: u32, duration: Duration, budget: Duration) {
-        let capacity = u128::from(size) * budget.as_micros() / duration.as_micros().max(1);
-        let capacity = capacity.min(parameters.max_block_size.into()) as u32;
+    fn update(&mut self, parameters: &Parameters, replay: Replay, budget: Duration) {
+        let Replay { size, trade_count, duration } = replay;
+        let scale_to_budget = |count: u32| {
+            let scaled = u128::from(count) * budget.as_micros() / duration.as_micros().max(1);
+            scaled.min(parameters.max_block_size.into()) as u32
+        };
         let is_overrun = size > 0 && duration > budget;
         self.recent_overruns = self.recent_overruns << 1 | u16::from(is_overrun);
         // Fixed costs dominate a small block, so one that is in time proves no lack of capacity.
         let is_small = size < self.estimate.min(parameters.base_block_size) / 2;
         let min_estimate = if is_small && !is_overrun { self.estimate } else { MIN_SIZE_LIMIT };
-        // The cost of a confirmation varies between blocks, so near the capacity one cheap block
-        // must not raise the estimate far. A single overrun may be a pause of the machine.
-        let is_near_capacity = self.recent_overruns.count_ones() > 1;
-        let max_estimate =
-            if is_near_capacity { self.estimate + self.estimate / 8 } else { u32::MAX };
-        self.estimate = capacity.max(min_estimate).min(max_estimate);
+        // A confirmation that becomes pending costs less than the one that matches it.
+        let proven = scale_to_budget(trade_count.saturating_mul(2));
+        // The cost also varies between blocks, so near the capacity the estimate rises at most halfway to
+        // twice this block's size. A single overrun may be a pause of the machine.
+        let max_estimate = if self.recent_overruns.count_ones() > 1 {
+            let halfway = self.estimate.midpoint(proven.min(size.saturating_mul(2)));
+            halfway.max(self.estimate + self.estimate / 8)
+        } else {
+            proven.max(self.estimate.saturating_mul(2))
+        };
+        self.estimate = scale_to_budget(size).max(min_estimate).min(max_estimate);
     }
 }
 
@@ -100,12 +112,13 @@ impl ReplayCapacity {
 mod tests {
     use super::*;
 
-    /// Returns the estimate after each replay of `(confirmation_count, duration_ms)`.
+    /// Returns the estimate after each replay of a two-sided `(confirmation_count, duration_ms)`.
     fn list_estimates(replays: &[(u32, u64)]) -> Vec<u32> {
         let mut capacity = ReplayCapacity { estimate: 6_000, recent_overruns: 0 };
         let update = |&(size, duration_ms)| {
             let [duration, budget] = [duration_ms, 400].map(Duration::from_millis);
-            capacity.update(&Parameters::default(), size, duration, budget);
+            let replay = Replay { size, trade_count: size / 2, duration };
+            capacity.update(&Parameters::default(), replay, budget);
             capacity.estimate
         };
         replays.iter().map(update).collect()
@@ -120,9 +133,17 @@ mod tests {
     }
 
     #[test]
-    fn estimate_recovers_at_once_from_one_overrun_and_by_an_eighth_from_two() {
-        let replays = [(6_000, 600), (4_000, 40), (40_000, 800), (20_000, 40)];
-        assert_eq!(list_estimates(&replays), [4_000, 40_000, 20_000, 22_500]);
+    fn estimate_recovers_at_once_from_one_overrun_and_by_at_most_half_from_two() {
+        let replays = [(6_000, 600), (4_000, 40), (40_000, 800), (20_000, 40), (9_000, 9)];
+        assert_eq!(list_estimates(&replays), [4_000, 40_000, 20_000, 30_000, 33_750]);
+    }
+
+    #[test]
+    fn block_that_settles_little_at_most_doubles_the_estimate() {
+        let mut capacity = ReplayCapacity { estimate: 6_000, recent_overruns: 0 };
+        let replay = Replay { size: 6_000, trade_count: 100, duration: Duration::from_millis(10) };
+        capacity.update(&Parameters::default(), replay, Duration::from_millis(400));
+        assert_eq!(capacity.estimate, 12_000);
     }
 
     #[test]

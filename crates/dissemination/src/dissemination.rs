@@ -302,7 +302,7 @@ impl Dissemination {
     /// Records that the replay of a valid block took `duration`.
     pub fn record_replay(&mut self, block: &Block, duration: Duration) {
         if let Some(acknowledger) = &mut self.acknowledger {
-            acknowledger.record_replay(&self.context, block.header().confirmation_count, duration);
+            acknowledger.record_replay(&self.context, block.header(), duration);
         }
     }
 

@@ -182,9 +182,10 @@ fn reduce_to_limits(
     {
         return false;
     }
-    let mut by_age = Vec::from_iter(candidates.iter().enumerate().map(|(index, (_, candidate))| {
-        (get_ready_time(candidate), index, signer_sizes[&candidate.batch.signer()])
-    }));
+    let mut by_age =
+        Vec::from_iter(candidates.iter().enumerate().map(|(index, (_, candidate))| {
+            (get_ready_time(candidate), index, signer_sizes[&candidate.batch.signer()])
+        }));
     by_age.sort_unstable();
     let priority_limit = priority_limit.min(size_limit / 2);
     let equal_share = size_limit / 2 / signer_sizes.len();

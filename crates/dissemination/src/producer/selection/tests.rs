@@ -39,7 +39,11 @@ fn list_remaining(signers: &[u16], block_limit: usize, signer_limit: usize) -> V
         create_candidate(0, index, create_batch(signer, 1, 1), 100 - index)
     }));
     let size = get_size(&candidates[0].1.batch);
-    let limits = Limits { size_limit: block_limit * size, signer_limit: signer_limit * size, priority_limit: 3 * size };
+    let limits = Limits {
+        size_limit: block_limit * size,
+        signer_limit: signer_limit * size,
+        priority_limit: 3 * size,
+    };
     let get_ready_time = |candidate: &Candidate| {
         let is_waiting = candidate.batch.signer() == get_utility_name(3);
         candidate.arrived_at + Duration::from_secs(is_waiting.into())
@@ -69,7 +73,7 @@ fn smallest_signers_pass_the_older_batches_only_up_to_the_priority_limit() {
 
 #[test]
 fn party_to_all_trades_gets_as_much_as_its_counterparties_together() {
-    assert_eq!(list_remaining(&[1, 2, 4, 0, 0, 0, 0], 100, 2), [0, 1, 2, 4, 5, 6]);
+    assert_eq!(list_remaining(&[1, 1, 2, 2, 0, 0, 0, 0, 0], 100, 3), [0, 1, 2, 3, 5, 6, 7, 8]);
 }
 
 #[test]
