@@ -41,6 +41,10 @@ impl Crowd {
         self.block_size = confirmation_count.max(lowered);
     }
 
+    pub fn count_members(&self) -> u32 {
+        self.member_count
+    }
+
     pub fn get_block_size(&self) -> u32 {
         self.block_size
     }

@@ -3,6 +3,7 @@
 //! A batch executes at most once, so it is resent unchanged. Its trades are signed again only when
 //! the feed has proven that it never executes. No reply from a producer ends a batch.
 
+mod batch_size;
 mod resends;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use hinterland_types::{
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::batch_size::BatchSize;
 use self::resends::{INITIAL_RESEND_DELAY, LastExecuted};
 use crate::clock::Now;
 use crate::resolution::BatchTiming;
@@ -81,6 +83,7 @@ pub struct Dispatcher<R> {
     key: SigningKey,
     pub session: Arc<Session>,
     max_batch_size: usize,
+    batch_size: BatchSize,
     pub tracker: Tracker<R>,
     pub router: Router,
     schedule: Schedule,
@@ -115,6 +118,7 @@ impl<R> Dispatcher<R> {
             key,
             session: Session::new(random),
             max_batch_size,
+            batch_size: BatchSize::default(),
             tracker: Tracker::new(
                 signer,
                 quota_timeout,
@@ -197,8 +201,10 @@ impl<R> Dispatcher<R> {
         let (sequence, request) = self.requests.remove(&id).expect("each request has one reply");
         let producer = request.producer;
         self.router.record_reply(&request, reply, received_at);
-        if reply == Reply::Failed {
-            self.queue_sole_copies(producer);
+        match reply {
+            Reply::Failed => self.queue_sole_copies(producer),
+            Reply::Overloaded => self.batch_size.record_refusal(received_at),
+            Reply::Accepted => {}
         }
         let Some(batch) = self.batches.get_mut(&sequence) else { return };
         if reply == Reply::Accepted {
@@ -280,6 +286,7 @@ impl<R> Dispatcher<R> {
         }
         expired.iter().for_each(|&key| self.tracker.enqueue_repetition(key));
         self.is_flushing |= !expired.is_empty();
+        self.batch_size.record_block(executed.len());
         self.queue_omitted_batches(now, header, last_executed, suspects);
         self.tracker.apply_block(
             block,
@@ -293,21 +300,22 @@ impl<R> Dispatcher<R> {
     /// Signs a batch only when it can leave, so that a backlog neither expires nor fragments.
     fn send_new_batches(&mut self, now: Now, target: Target, send: &mut impl FnMut(Request)) {
         let min_count = if self.is_flushing { 1 } else { self.max_batch_size };
+        let limit = self.batch_size.get_limit(now.instant, self.schedule.crowd.count_members());
         while self.tracker.count_unsigned() >= min_count {
-            let size = self.tracker.count_unsigned().min(self.max_batch_size);
+            let size = self.tracker.count_unsigned().min(self.max_batch_size).min(limit);
             let candidates = self.router.list_candidates(now.instant, target.slot, &[]);
             let Some(producer) = self.router.select_producer(candidates, target, size) else {
                 return;
             };
-            let Some(sequence) = self.sign_batch(now, target.slot) else { return };
+            let Some(sequence) = self.sign_batch(now, target.slot, size) else { return };
             send(self.open_request(now.instant, target, producer, sequence));
         }
     }
 
-    fn sign_batch(&mut self, now: Now, target_slot: Slot) -> Option<u64> {
+    fn sign_batch(&mut self, now: Now, target_slot: Slot, max_size: usize) -> Option<u64> {
         let get_slot_after = |delay| self.chain.get_slot_at(Timestamp(0) + now.lower_bound + delay);
         let expiry_slot = get_slot_after(BATCH_LIFETIME).max(get_slot_after(Duration::ZERO).next());
-        let (keys, trades, intent) = self.tracker.take_unsigned(self.max_batch_size, expiry_slot);
+        let (keys, trades, intent) = self.tracker.take_unsigned(max_size, expiry_slot);
         if keys.is_empty() {
             return None;
         }

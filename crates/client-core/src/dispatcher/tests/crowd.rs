@@ -133,3 +133,24 @@ fn refused_batch_passes_three_producers_at_once_and_then_backs_off() {
     harness.execute_sent_batches(25, &[]);
     assert_eq!(harness.pending_tags, [0]);
 }
+
+#[test]
+fn backlog_is_cut_into_equal_shares_after_a_refusal_and_then_into_what_a_block_executes() {
+    let mut harness = create_harness();
+    harness.replies = [Some(Reply::Overloaded); 7];
+    harness.submit_trades(0..1);
+    harness.run_until(1_000);
+    harness.replies = [Some(Reply::Accepted); 7];
+    let mut cut_backlog = |tags, slot: u64| {
+        harness.submit_trades(tags);
+        harness.run_until(500 * slot);
+        let max_size = harness.list_sent().iter().map(|sent| sent.2).max();
+        harness.execute_sent_batches(slot, &[]);
+        max_size
+    };
+    let equal_share = cut_backlog(1..600, 6).unwrap();
+    assert!((200..=125_000 / 600).contains(&equal_share), "equal_share is {equal_share}");
+    assert_eq!(cut_backlog(600..2_600, 8), Some(600));
+    cut_backlog(0..0, 12);
+    assert_eq!(cut_backlog(2_600..3_600, 14), Some(1_000));
+}
