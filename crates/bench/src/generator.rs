@@ -10,7 +10,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::ScheduledTrade;
+use crate::{Pattern, ScheduledTrade};
 
 /// The traded delivery periods span this many quarter-hours.
 const DELIVERY_QUARTER_HOURS: u32 = 48;
@@ -19,6 +19,14 @@ const NEGATIVE_PRICE_PERIOD: usize = 12;
 /// Clusters grow with the rate, so that traffic is uneven from block to block at any rate.
 const MAX_CLUSTERS_PER_S: f64 = 500.0;
 const MIN_MEAN_CLUSTER_SIZE: f64 = 4.0;
+const MAX_BURST_SIZE: u64 = 5_000;
+
+pub(crate) struct Traffic {
+    pub trade_count: u64,
+    pub duration: Duration,
+    pub seed: u64,
+    pub pattern: Pattern,
+}
 
 /// A product in one zone.
 struct Contract {
@@ -33,7 +41,10 @@ pub(crate) struct Generator {
     /// Draws the trade ids. It is not derived from the seed, so that runs do not collide.
     id_rng: ChaCha8Rng,
     parties: Vec<Name>,
+    pattern: Pattern,
     party_distribution: WeightedIndex<f64>,
+    /// The parties of the current burst.
+    burst_parties: Option<[Name; 2]>,
     contracts: Vec<Contract>,
     contract_distribution: WeightedIndex<f64>,
     price_limit: Price,
@@ -53,9 +64,7 @@ impl Generator {
         chain: &Chain,
         settings: &Settings,
         parties: &[Name],
-        trade_count: u64,
-        duration: Duration,
-        seed: u64,
+        Traffic { trade_count, duration, seed, pattern }: Traffic,
         end: Timestamp,
     ) -> Self {
         assert!(parties.len() >= 2, "parties {parties:?} must have at least 2 names");
@@ -66,14 +75,19 @@ impl Generator {
             rng,
             id_rng: ChaCha8Rng::from_seed(rand::random()),
             parties: parties.to_vec(),
+            pattern,
             party_distribution: create_zipf_distribution(parties.len()),
+            burst_parties: None,
             contract_distribution: create_zipf_distribution(contracts.len()),
             contracts,
             price_limit: settings.price_limit,
             quantity_limit: settings.quantity_limit,
             trade_count,
             duration,
-            mean_cluster_size: (rate / MAX_CLUSTERS_PER_S).max(MIN_MEAN_CLUSTER_SIZE),
+            mean_cluster_size: match pattern {
+                Pattern::Bursts => MAX_BURST_SIZE as f64 / 2.0,
+                _ => (rate / MAX_CLUSTERS_PER_S).max(MIN_MEAN_CLUSTER_SIZE),
+            },
             next_row_index: 0,
             cluster_offset: Duration::ZERO,
             cluster_end_index: 0,
@@ -81,7 +95,7 @@ impl Generator {
     }
 
     /// Draws the time and size of the next cluster, as when one order matches several others.
-    /// Sizes are geometric. The time is the earliest of one uniform time per remaining cluster,
+    /// Sizes are geometric, or uniform for bursts. The time is the earliest of one uniform time per remaining cluster,
     /// which gives Poisson arrivals that still fit `trade_count` trades into `duration`.
     fn start_cluster(&mut self) {
         let remaining_count = (self.trade_count - self.next_row_index) as f64;
@@ -89,6 +103,12 @@ impl Generator {
         let fraction = 1.0 - self.draw_positive_fraction().powf(1.0 / cluster_count);
         let remaining_us = (self.duration - self.cluster_offset).as_micros() as f64;
         self.cluster_offset += Duration::from_micros((remaining_us * fraction) as u64);
+        if self.pattern == Pattern::Bursts {
+            self.burst_parties = Some(self.draw_parties());
+            self.cluster_end_index =
+                self.next_row_index + self.rng.random_range(1..=MAX_BURST_SIZE);
+            return;
+        }
         let extra_count =
             self.draw_positive_fraction().ln() / (1.0 - 1.0 / self.mean_cluster_size).ln();
         self.cluster_end_index = self.next_row_index + 1 + extra_count as u64;
@@ -101,16 +121,28 @@ impl Generator {
     /// Draws a buyer and a seller. Both orders of a pair are equally likely, so balances make a
     /// random walk without drift: about 0.4% of the default credit limit after 10⁸ trades.
     fn draw_parties(&mut self) -> [Name; 2] {
+        let needs_hub = self.pattern == Pattern::Hub && self.parties.len() > 2;
+        let has_hub = needs_hub.then(|| self.rng.random::<bool>());
         loop {
-            let [buyer, seller] = [(); 2].map(|()| self.rng.sample(&self.party_distribution));
-            if buyer != seller {
-                return [self.parties[buyer], self.parties[seller]];
+            let mut indexes = [(); 2].map(|()| self.rng.sample(&self.party_distribution));
+            if has_hub.is_some() && indexes.contains(&0) {
+                continue;
+            }
+            if has_hub == Some(true) {
+                indexes[self.rng.random_range(0..2)] = 0;
+            }
+            if indexes[0] != indexes[1] {
+                return indexes.map(|index| self.parties[index]);
             }
         }
     }
 
     fn create_trade(&mut self) -> Trade {
-        let [buyer, seller] = self.draw_parties();
+        let [buyer, seller] = match self.burst_parties {
+            Some([buyer, seller]) if self.rng.random() => [seller, buyer],
+            Some(parties) => parties,
+            None => self.draw_parties(),
+        };
         let trade_id = draw_trade_id(&mut self.id_rng);
         let contract = &self.contracts[self.rng.sample(&self.contract_distribution)];
         let price = contract.mid_price.0 + self.rng.random_range(-500..=500);

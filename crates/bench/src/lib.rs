@@ -33,7 +33,7 @@ pub use merge::MergeError;
 pub use report::*;
 pub use run::run_bench;
 pub use stages::StageReport;
-pub use workload::{ScheduledTrade, Workload, WorkloadError, WorkloadRow, parse_workload};
+pub use workload::{Pattern, ScheduledTrade, Workload, WorkloadError, WorkloadRow, parse_workload};
 
 /// Who signs the confirmations of a trade.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -45,6 +45,8 @@ pub enum Signing {
     Agent,
     /// Each party signs every confirmation as a batch of its own.
     PerTrade,
+    /// Only the buyer confirms. The result of a row is that its confirmation is pending.
+    Buyer,
 }
 
 #[derive(Debug, Clone)]

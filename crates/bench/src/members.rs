@@ -55,7 +55,7 @@ impl Members {
             |name: &Name| parties.iter().all(|&party| directory.may_confirm(*name, party, party));
         let agent = match options.signing {
             Signing::Agent => Some(keys.keys().copied().find(is_agent).ok_or(BenchError::NoAgent)?),
-            Signing::TwoSided | Signing::PerTrade => None,
+            Signing::TwoSided | Signing::PerTrade | Signing::Buyer => None,
         };
         let sign_each_confirmation = options.signing == Signing::PerTrade;
         // A refusal is a measurement, and a retry would add to the offered load.

@@ -31,6 +31,8 @@ pub(crate) struct Pacer {
     pub submitters: HashMap<Name, BulkSubmitter>,
     /// The participant that confirms both sides of every trade.
     pub agent: Option<Name>,
+    /// Whether only the buyer confirms.
+    pub is_one_sided: bool,
     /// Gets every row before it is submitted. Closing the channel stops the pacer.
     pub row_sender: UnboundedSender<Vec<ScheduledTrade>>,
 }
@@ -49,8 +51,8 @@ impl Pacer {
                 return Box::new(group.into_iter().chain(schedule));
             }
             for ScheduledTrade { trade, .. } in group {
-                let parties = [trade.buyer, trade.seller];
-                let signers = if self.agent.is_some() { self.agent.as_slice() } else { &parties };
+                let parties = &[trade.buyer, trade.seller][..if self.is_one_sided { 1 } else { 2 }];
+                let signers = if self.agent.is_some() { self.agent.as_slice() } else { parties };
                 for (signer_index, &signer) in signers.iter().enumerate() {
                     self.submit_confirmation(signer, &trade, encode_tag(sequence, signer_index));
                 }

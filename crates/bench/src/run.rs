@@ -1,13 +1,13 @@
 //! One run: connect, read the starting balances, send the workload, then check the outcome.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_client::{BatchTiming, ChainReader, Credentials, Updates};
-use hinterland_types::{Chain, Directory, Name, Settings, SigningKey, Timestamp};
+use hinterland_types::{Chain, Directory, Name, Outcome, Settings, SigningKey, Timestamp};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until};
 
@@ -19,7 +19,7 @@ use crate::pacer::{Pacer, decode_tag};
 use crate::receipt_sample::ReceiptSample;
 use crate::tracker::{Answer, ProvenOutcome, Tracker, TrackerConfig};
 use crate::workload::Schedule;
-use crate::{BenchError, Event, Options, Report, ScheduledTrade, Workload};
+use crate::{BenchError, Event, Options, Report, ScheduledTrade, Signing, Workload, WorkloadRow};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,7 +33,12 @@ pub async fn run_bench(
     options: Options,
     mut on_event: impl FnMut(Event),
 ) -> Result<Report, BenchError> {
-    let parties = workload.list_parties(directory, |name| keys.contains_key(&name));
+    let is_one_sided = options.signing == Signing::Buyer;
+    let mut parties = workload.list_parties(directory, |name| keys.contains_key(&name));
+    if let (Workload::Rows(rows), true) = (&workload, is_one_sided) {
+        let buyers = BTreeSet::from_iter(rows.iter().map(WorkloadRow::buyer));
+        parties.retain(|party| buyers.contains(party));
+    }
     let has_repeated_identities = matches!(workload, Workload::Rows(_));
     if !has_repeated_identities && parties.len() < 2 {
         return Err(BenchError::TooFewParticipants { count: parties.len() });
@@ -83,13 +88,14 @@ pub async fn run_bench(
     on_event(Event::Started { unix_ms: start });
     let schedule =
         workload.into_schedule(&chain, directory.settings(), &parties, start, start + time_limit);
-    let signer_count = if members.agent.is_some() { 1 } else { 2 };
+    let signer_count = if members.agent.is_some() || is_one_sided { 1 } else { 2 };
     let config =
         TrackerConfig { start, warm_up: options.warm_up, signer_count, has_repeated_identities };
     let mut load = Load {
         start: start_instant,
         deadline: start_instant + time_limit,
         trade_count,
+        is_one_sided,
         tracker: Tracker::new(config, balances, history),
         sample: ReceiptSample::default(),
         batch_count: 0,
@@ -124,6 +130,7 @@ struct Load {
     start: Instant,
     deadline: Instant,
     trade_count: u64,
+    is_one_sided: bool,
     tracker: Tracker,
     sample: ReceiptSample,
     batch_count: u64,
@@ -145,7 +152,13 @@ impl Load {
             .iter()
             .map(|(&name, client)| (name, client.create_bulk_submitter(update_sender.clone())))
             .collect();
-        let pacer = Pacer { start: self.start, submitters, agent: members.agent, row_sender };
+        let pacer = Pacer {
+            start: self.start,
+            submitters,
+            agent: members.agent,
+            is_one_sided: self.is_one_sided,
+            row_sender,
+        };
         let pacer = tokio::task::spawn_blocking(move || pacer.submit_schedule(schedule));
 
         let mut progress_timer = interval(PROGRESS_INTERVAL);
@@ -197,10 +210,18 @@ impl Load {
             let outcome = resolution.outcome();
             let result = resolution.result();
             let height = result.height();
-            let block_id = result.block_id();
+            let block_id = Some(result.block_id());
             (*tag, Answer::Resolved(ProvenOutcome { outcome, height, block_id }))
         });
-        let pending = updates.pending_tags.iter().map(|&tag| (tag, Answer::Pending));
+        let pending_answer = match updates.batches.first().filter(|_| self.is_one_sided) {
+            Some(&BatchTiming { height, .. }) => Answer::Resolved(ProvenOutcome {
+                outcome: Outcome::Pending,
+                height,
+                block_id: None,
+            }),
+            None => Answer::Pending,
+        };
+        let pending = updates.pending_tags.iter().map(|&tag| (tag, pending_answer));
         for (tag, answer) in pending.chain(resolved) {
             let (sequence, signer_index) = decode_tag(tag);
             self.tracker.add_answer(sequence, signer_index, answer, offset);

@@ -9,7 +9,7 @@ use csv::StringRecord;
 use hinterland_trade_import::{ExtraColumns, TableOptions};
 use hinterland_types::{Chain, Directory, Name, QuarterHour, Settings, Timestamp, Trade};
 
-use crate::generator::Generator;
+use crate::generator::{Generator, Traffic};
 
 const COLUMNS: [&str; 9] = [
     "offset_ms",
@@ -24,11 +24,23 @@ const COLUMNS: [&str; 9] = [
 ];
 const MAX_OFFSET_MS: f64 = 7.0 * 24.0 * 3_600_000.0;
 
+/// Who trades with whom in generated traffic, and when.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub enum Pattern {
+    /// Each trade draws both parties from Zipf's distribution.
+    #[default]
+    Zipf,
+    /// The first party is in half of the trades. The others follow Zipf's distribution.
+    Hub,
+    /// Up to 5,000 trades between the same two parties arrive at once.
+    Bursts,
+}
+
 #[derive(Debug, Clone)]
 pub enum Workload {
     /// `rate × duration_s` generated trades. The same `seed` gives the same traffic, apart from
     /// a prefix of the trade ids that is new in every run.
-    Generated { rate: u32, duration_s: u32, seed: u64 },
+    Generated { rate: u32, duration_s: u32, seed: u64, pattern: Pattern },
     /// The output of [`parse_workload`].
     Rows(Vec<WorkloadRow>),
 }
@@ -40,6 +52,12 @@ pub struct WorkloadRow {
     delivery_offset_quarter_hours: i32,
     /// Its `delivery_start` is set when the run starts.
     trade: Trade,
+}
+
+impl WorkloadRow {
+    pub(crate) fn buyer(&self) -> Name {
+        self.trade.buyer
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -111,8 +129,9 @@ impl Workload {
         let trade_count = self.count_trades();
         let duration = self.get_duration();
         match self {
-            Self::Generated { seed, .. } => {
-                Box::new(Generator::new(chain, settings, parties, trade_count, duration, seed, end))
+            Self::Generated { seed, pattern, .. } => {
+                let traffic = Traffic { trade_count, duration, seed, pattern };
+                Box::new(Generator::new(chain, settings, parties, traffic, end))
             }
             Self::Rows(rows) => {
                 let boundary = QuarterHour::containing(start).0 + 1;

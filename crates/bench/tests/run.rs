@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use harness::{Cluster, get_producer, resolve_trade, wait_for};
 use hinterland_bench::{
-    BenchError, Event, Options, Report, Signing, Workload, parse_workload, run_bench,
+    BenchError, Event, Options, Pattern, Report, Signing, Workload, parse_workload, run_bench,
 };
 use hinterland_types::testing::get_utility_name;
 use hinterland_types::{AdminAction, NodeId, QuarterHour, Role, SigningKey, Timestamp};
 use serde_json::{Value, json};
 
-const GENERATED: Workload = Workload::Generated { rate: 300, duration_s: 1, seed: 1 };
+const GENERATED: Workload =
+    Workload::Generated { rate: 300, duration_s: 1, seed: 1, pattern: Pattern::Zipf };
 /// A trade, its resubmission, its identity with other terms, a trade beyond the credit limit and a
 /// trade whose gate has closed.
 const WORKLOAD_FILE: &str = "\
@@ -60,6 +61,14 @@ async fn settles_the_same_seed_again_in_each_signing_mode() {
         let options = Options { signing, ..Options::default() };
         assert_all_settled(&run_workload(&cluster, GENERATED, options, || ()).await);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_sided_confirmations_end_as_pending() {
+    let options = Options { signing: Signing::Buyer, ..Options::default() };
+    let report = run_workload(&Cluster::start(), GENERATED, options, || ()).await;
+    assert_eq!(report.result_counts, [("pending".to_owned(), 300)].into(), "{report}");
+    assert!(report.failures.is_empty() && report.latency_ms.max.is_some(), "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -161,7 +170,8 @@ async fn fails_with_missing_results_if_a_key_is_rotated() {
     };
     let runtime = tokio::runtime::Handle::current();
     let on_start = || tokio::task::block_in_place(|| runtime.block_on(rotate_key()));
-    let workload = Workload::Generated { rate: 300, duration_s: 2, seed: 1 };
+    let workload =
+        Workload::Generated { rate: 300, duration_s: 2, seed: 1, pattern: Pattern::Zipf };
     let options = Options { drain_timeout: Duration::from_millis(100), ..Options::default() };
     let report = run_workload(&cluster, workload, options, on_start).await;
     assert!(report.missing_count > 0 && !report.failures.is_empty(), "{report}");

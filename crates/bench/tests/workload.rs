@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hinterland_bench::{ScheduledTrade, Workload, WorkloadError, parse_workload};
+use hinterland_bench::{Pattern, ScheduledTrade, Workload, WorkloadError, parse_workload};
 use hinterland_trade_import::TableOptions;
 use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, FixtureConfig, get_utility_name};
 use hinterland_types::{Chain, QuarterHour, Timestamp, Trade};
@@ -23,7 +23,10 @@ fn list_trades(chain: &Chain, workload: Workload) -> Vec<ScheduledTrade> {
 }
 
 fn generate_trades(rate: u32, duration_s: u32, seed: u64) -> Vec<ScheduledTrade> {
-    list_trades(&create_fixture().chain, Workload::Generated { rate, duration_s, seed })
+    list_trades(
+        &create_fixture().chain,
+        Workload::Generated { rate, duration_s, seed, pattern: Pattern::Zipf },
+    )
 }
 
 fn count_by_key<K: Ord>(rows: &[ScheduledTrade], get_key: fn(&ScheduledTrade) -> K) -> Vec<usize> {
@@ -193,4 +196,29 @@ fn applies_the_checks_and_options_of_trade_files() {
         ["these columns are ignored, and not sent: status"]
     );
     assert!(parse_with_count(Some(2)).unwrap_err().to_string().contains("--expected-row-count"));
+}
+
+fn generate_pattern(pattern: Pattern) -> Vec<ScheduledTrade> {
+    let workload = Workload::Generated { rate: 20_000, duration_s: 5, seed: 1, pattern };
+    list_trades(&create_fixture().chain, workload)
+}
+
+#[test]
+fn hub_is_a_party_to_half_of_the_trades() {
+    let rows = generate_pattern(Pattern::Hub);
+    let hub = "utility-000".parse().unwrap();
+    let count =
+        rows.iter().filter(|row| [row.trade.buyer, row.trade.seller].contains(&hub)).count();
+    assert!((49_000..51_000).contains(&count), "count is {count}");
+}
+
+#[test]
+fn burst_has_up_to_5000_trades_between_two_parties() {
+    let rows = generate_pattern(Pattern::Bursts);
+    let sizes = count_by_key(&rows, |row| row.offset);
+    assert!(sizes.iter().max().is_some_and(|size| (4_500..=5_000).contains(size)), "{sizes:?}");
+    let pair_sizes = count_by_key(&rows, |ScheduledTrade { offset, trade, .. }| {
+        (*offset, trade.buyer.min(trade.seller), trade.buyer.max(trade.seller))
+    });
+    assert_eq!(pair_sizes, sizes);
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hinterland_bench::Workload;
+use hinterland_bench::{Pattern, Workload};
 use hinterland_types::{Chain, Name, Price, Quantity, QuarterHour, Timestamp, Trade, TradeId};
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,7 @@ pub fn write_workload(path: &Path, chain: &Chain, phases: &[LoadPhase], seed: u6
     let now = Timestamp::now();
     let mut phase_start_ms = 0;
     for &LoadPhase { rate, duration_s } in phases {
-        let workload = Workload::Generated { rate, duration_s, seed };
+        let workload = Workload::Generated { rate, duration_s, seed, pattern: Pattern::Zipf };
         let parties = workload.list_parties(chain.genesis_directory(), |_| true);
         ensure!(parties.len() >= 2, "a workload needs 2 parties; there are {}", parties.len());
         let end = now + Duration::from_millis(end_ms);
@@ -73,29 +73,26 @@ pub fn write_workload(path: &Path, chain: &Chain, phases: &[LoadPhase], seed: u6
     Ok(writer.flush()?)
 }
 
-/// Writes `trade_count` trades between two parties. All are submitted at each of `offsets_s`.
-pub fn write_burst(
+/// Writes one row between two parties for each index of a trade and its offset in milliseconds.
+pub fn write_pair_trades(
     path: &Path,
     chain: &Chain,
     [buyer, seller]: [Name; 2],
-    trade_count: u32,
-    offsets_s: &[u32],
+    rows: impl Iterator<Item = (u32, f64)>,
 ) -> Result<()> {
     let mut writer = csv::Writer::from_path(path)?;
-    for &offset_s in offsets_s {
-        for index in 0..trade_count {
-            writer.serialize(Row {
-                offset_ms: f64::from(offset_s) * 1e3,
-                trade_id: format!("burst-{index:030}").parse()?,
-                buyer,
-                seller,
-                zone: chain.genesis_directory().zones()[0],
-                delivery_offset_min: 600,
-                duration_min: 15,
-                quantity_mwh: "1".parse()?,
-                price_per_mwh: "50".parse()?,
-            })?;
-        }
+    for (index, offset_ms) in rows {
+        writer.serialize(Row {
+            offset_ms,
+            trade_id: format!("burst-{index:030}").parse()?,
+            buyer,
+            seller,
+            zone: chain.genesis_directory().zones()[0],
+            delivery_offset_min: 600,
+            duration_min: 15,
+            quantity_mwh: "1".parse()?,
+            price_per_mwh: "50".parse()?,
+        })?;
     }
     Ok(writer.flush()?)
 }

@@ -22,11 +22,12 @@ const MAX_LISTED_FAILURES: usize = 20;
 
 /// An outcome with the block that proves it.
 #[derive(Debug, Display, Clone, Copy, PartialEq, Eq)]
-#[display("{outcome} at height {height} in block {block_id}")]
+#[display("{outcome} at height {height} in block {}", block_id.map_or("unknown".into(), |id| id.to_string()))]
 pub(crate) struct ProvenOutcome {
     pub outcome: Outcome,
     pub height: Height,
-    pub block_id: BlockId,
+    /// A pending confirmation has no result that names its block.
+    pub block_id: Option<BlockId>,
 }
 
 /// What a signer's client has verified about its confirmation.
@@ -47,7 +48,7 @@ struct OpenRow {
 pub(crate) struct TrackerConfig {
     pub start: Timestamp,
     pub warm_up: Duration,
-    /// 2 if both parties confirm, or 1 for an agent.
+    /// 2 if both parties confirm, or 1 for an agent or the buyer alone.
     pub signer_count: usize,
     /// Whether a trade identity can occur in several rows. Memory then grows with the workload.
     pub has_repeated_identities: bool,
@@ -240,7 +241,7 @@ impl Tracker {
                 receipt_unix_ms: receipt_offset.map(|offset| self.config.start + offset),
                 result: result.map(|result| result.outcome),
                 height: result.map(|result| result.height),
-                block_id: result.map(|result| result.block_id),
+                block_id: result.and_then(|result| result.block_id),
             };
             history.add_line(row.row_index, line);
         }

@@ -30,7 +30,7 @@ fn create_row(row_index: u64, offset_ms: u64, trade: &Trade) -> ScheduledTrade {
 }
 
 fn create_answer(outcome: Outcome, height: u8) -> Answer {
-    let block_id = BlockId([height; 32]);
+    let block_id = Some(BlockId([height; 32]));
     let height = Height(height.into());
     Answer::Resolved(ProvenOutcome { outcome, height, block_id })
 }

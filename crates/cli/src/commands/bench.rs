@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_bench::{
-    Event, Options, Report, Signing, Workload, fetch_directory, parse_workload, run_bench,
+    Event, Options, Pattern, Report, Signing, Workload, fetch_directory, parse_workload, run_bench,
 };
 use hinterland_client::Credentials;
 use hinterland_devnet::Devnet;
@@ -61,6 +61,9 @@ pub struct Args {
     /// Selects the generated traffic. Trade ids are new in every run, whatever the seed.
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
+    /// Who trades with whom in the generated traffic.
+    #[arg(long, value_enum, default_value_t = PatternArg::Zipf, conflicts_with = "workload")]
+    pattern: PatternArg,
     /// Who signs the confirmations.
     #[arg(long, value_enum, default_value_t = SigningArg::TwoSided)]
     signing: SigningArg,
@@ -86,6 +89,28 @@ enum SigningArg {
     Agent,
     /// Each party signs every confirmation alone.
     PerTrade,
+    /// Only the buyer confirms, and a trade's result is that it is pending.
+    Buyer,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum PatternArg {
+    /// A few members are far busier than the rest.
+    Zipf,
+    /// One member is a party to half of the trades.
+    Hub,
+    /// Up to 5,000 trades between the same two members arrive at once.
+    Bursts,
+}
+
+impl From<PatternArg> for Pattern {
+    fn from(argument: PatternArg) -> Self {
+        match argument {
+            PatternArg::Zipf => Self::Zipf,
+            PatternArg::Hub => Self::Hub,
+            PatternArg::Bursts => Self::Bursts,
+        }
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -116,7 +141,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         (None, generated) => {
             let (rate, duration_s) = generated.expect("clap requires --rate and --duration-s");
-            Workload::Generated { rate, duration_s, seed: args.seed }
+            Workload::Generated { rate, duration_s, seed: args.seed, pattern: args.pattern.into() }
         }
     };
     let mut keys = read_participant_keys(&directory, &key_directory)?;
@@ -132,6 +157,7 @@ pub fn run(args: Args) -> Result<()> {
             SigningArg::TwoSided => Signing::TwoSided,
             SigningArg::Agent => Signing::Agent,
             SigningArg::PerTrade => Signing::PerTrade,
+            SigningArg::Buyer => Signing::Buyer,
         },
         drain_timeout: Duration::from_secs(args.drain_timeout_s.into()),
         warm_up: Duration::from_secs(args.warm_up_s.into()),

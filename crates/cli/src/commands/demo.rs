@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use hinterland_bench::{Event, Options, Progress, Report, Workload, run_bench};
+use hinterland_bench::{Event, Options, Pattern, Progress, Report, Workload, run_bench};
 use hinterland_devnet::{Devnet, DevnetOptions, Signal};
 use hinterland_types::{NodeId, Role};
 use indicatif::ProgressBar;
@@ -119,7 +119,8 @@ async fn send_load(
     let participants = devnet.chain().genesis_directory().participants().iter();
     let keys = participants.map(|member| Ok((member.name, devnet.read_member_key(member.name)?)));
     let keys = keys.collect::<Result<_>>()?;
-    let workload = Workload::Generated { rate: TRADES_PER_S, duration_s, seed: 0 };
+    let workload =
+        Workload::Generated { rate: TRADES_PER_S, duration_s, seed: 0, pattern: Pattern::Zipf };
     let mut display = ProgressDisplay {
         bar: create_progress_bar(u64::from(TRADES_PER_S * duration_s)),
         printed_s: 0,

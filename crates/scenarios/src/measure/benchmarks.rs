@@ -1,6 +1,7 @@
 //! The measurements that have limits. `docs/internals/benchmarking.md` describes each of them.
 
 mod capacity;
+mod long_overloads;
 
 use std::fmt;
 use std::time::Duration;
@@ -114,6 +115,7 @@ pub fn list_benchmarks(
         list_overload_benchmarks(&base, peak_rate, duration_s),
         list_burst_benchmarks(&base, peak_rate, duration_s),
         capacity::list_capacity_benchmarks(&base, duration_s),
+        long_overloads::list_long_overload_benchmarks(&base),
     ]
     .concat()
 }

@@ -15,7 +15,7 @@ use hinterland_types::{Chain, Timestamp};
 use super::deployment::Deployment;
 use crate::history::{BENCH_REPORT_FILE, WORKLOAD_FILE};
 use crate::process::{Process, wait_until};
-use crate::workload::write_burst;
+use crate::workload::write_pair_trades;
 
 /// The time in which both runs read their workloads and connect.
 const START_DELAY: Duration = Duration::from_secs(8);
@@ -26,6 +26,8 @@ pub enum SideLoad {
     Burst { trade_count: u32, offset_s: u32, is_resubmission: bool },
     /// `signing` is a value of `bench --signing`.
     Steady { rate: u32, duration_s: u32, warm_up_s: u32, signing: &'static str },
+    /// One participant confirms trades with the busiest one of the main run, which never confirms them.
+    Withheld { rate: u32, duration_s: u32, warm_up_s: u32 },
 }
 
 pub(super) struct SideRun {
@@ -59,15 +61,24 @@ impl SideLoad {
         let report_file = log_directory.join(BENCH_REPORT_FILE);
         let mut command = deployment.create_client_command("bench");
         command.arg("--keys").arg(key_directory).arg("--report").arg(&report_file);
+        let chain = Chain::new(read_json(&deployment.get_file("genesis.json"))?)?;
+        let path = deployment.get_file(WORKLOAD_FILE);
         let arguments = match self {
             Self::Burst { trade_count, offset_s, is_resubmission } => {
-                let chain = Chain::new(read_json(&deployment.get_file("genesis.json"))?)?;
-                let (path, parties) =
-                    (deployment.get_file(WORKLOAD_FILE), [buyer.parse()?, seller.parse()?]);
                 let offsets_s: &[u32] = if is_resubmission { &[0, offset_s] } else { &[offset_s] };
-                write_burst(&path, &chain, parties, trade_count, offsets_s)?;
+                let rows = offsets_s.iter().flat_map(|&offset_s| {
+                    (0..trade_count).map(move |index| (index, f64::from(offset_s) * 1e3))
+                });
+                write_pair_trades(&path, &chain, [buyer.parse()?, seller.parse()?], rows)?;
                 command.arg("--workload").arg(path);
                 format!("--signing agent --warm-up-s {offset_s}")
+            }
+            Self::Withheld { rate, duration_s, warm_up_s } => {
+                let get_row = |index| (index, f64::from(index) * 1e3 / f64::from(rate));
+                let parties = [buyer.parse()?, "utility-000".parse()?];
+                write_pair_trades(&path, &chain, parties, (0..rate * duration_s).map(get_row))?;
+                command.arg("--workload").arg(path);
+                format!("--signing buyer --warm-up-s {warm_up_s}")
             }
             Self::Steady { rate, duration_s, warm_up_s, signing } => {
                 format!("--signing {signing} {}", format_load(rate, duration_s, warm_up_s))

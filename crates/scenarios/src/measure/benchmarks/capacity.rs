@@ -25,7 +25,7 @@ const PAUSE_S: u32 = 4;
 const RECOVERY_S: u32 = 15;
 
 impl Benchmark {
-    fn with_members(mut self) -> Self {
+    pub(super) fn with_members(mut self) -> Self {
         self.options.devnet.participant_count = MEMBER_COUNT;
         self
     }
@@ -36,7 +36,7 @@ impl Benchmark {
     }
 
     /// Selects four validators with `core_count` cores each, and two archives.
-    fn with_pinned_validators(mut self, core_count: usize) -> Self {
+    pub(super) fn with_pinned_validators(mut self, core_count: usize) -> Self {
         (self.options.devnet.validator_count, self.options.devnet.archive_count) = (4, 2);
         self.options.cores_per_validator = NonZeroUsize::new(core_count);
         self
