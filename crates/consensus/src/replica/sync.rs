@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_dissemination::Lag;
-use hinterland_types::{Height, NodeId, ProofError};
+use hinterland_types::{Height, NodeId, Parameters, ProofError};
 
 use super::Replica;
 use super::block_tree::Branch;
@@ -25,6 +25,9 @@ const MAX_FETCHED_LAG: u64 = 2;
 const MAX_STREAMED_LAG: Duration = Duration::from_secs(20);
 /// The same in blocks, on a chain with long block intervals.
 const MIN_STREAMED_BLOCKS: u64 = 16;
+/// Large blocks lower that lag to about 1.5 times `max_block_size` confirmations, but not below this many
+/// blocks. Their streams would leave a slow node neither the memory nor the link to catch up.
+const MIN_STREAMED_LARGE_BLOCKS: u64 = 8;
 const PROGRESS_REQUEST_COUNT: usize = 3;
 
 impl Replica {
@@ -86,17 +89,26 @@ impl Replica {
     /// a producer's pool consists of them, and a leader watches for late blocks.
     pub(super) fn report_lag(&self, context: &mut Context) {
         let Position { final_height, finalized, .. } = self.get_position();
-        let block_count =
-            MAX_STREAMED_LAG.div_duration_f64(context.chain.parameters().block_interval());
+        let parameters = context.chain.parameters();
         let divisor = if context.data.lag() == Lag::Long { 2 } else { 1 };
-        let is_long = final_height.0
-            > finalized.height.0 + MIN_STREAMED_BLOCKS.max(block_count as u64) / divisor;
+        let is_long = || {
+            final_height.0 > finalized.height.0 + self.get_max_streamed_lag(parameters) / divisor
+        };
         let is_left_behind = self.is_left_behind(context);
         context.data.set_lag(match is_left_behind {
-            true if is_long && !context.node.role.can_lead() => Lag::Long,
+            true if is_long() && !context.node.role.can_lead() => Lag::Long,
             true => Lag::Short,
             false => Lag::None,
         });
+    }
+
+    /// Returns the lag in blocks beyond which the node leaves the streams.
+    fn get_max_streamed_lag(&self, parameters: &Parameters) -> u64 {
+        let sizes = self.tree.iter_entries().map(|entry| entry.block.header().confirmation_count);
+        let size = sizes.fold(self.finalized_block_size.max(1), u32::max);
+        let count_by_size = u64::from(parameters.max_block_size) * 3 / 2 / u64::from(size);
+        let count_by_time = MAX_STREAMED_LAG.div_duration_f64(parameters.block_interval()) as u64;
+        count_by_time.max(MIN_STREAMED_BLOCKS).min(count_by_size.max(MIN_STREAMED_LARGE_BLOCKS))
     }
 
     /// Continues the download of a snapshot. Returns whether the executor should wait for it.

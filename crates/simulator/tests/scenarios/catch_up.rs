@@ -375,6 +375,23 @@ fn lagging_validator_relays_nothing_and_leaves_the_streams_while_it_is_far_behin
     Ok(())
 }
 
+#[test]
+fn validator_that_lags_by_12_large_blocks_leaves_the_streams_and_returns() -> TestResult {
+    let parameters = Parameters { max_block_size: 6_000, ..Parameters::default() };
+    let config = ClusterConfig { parameters, load: FULL_LOAD, ..create_config(4) };
+    let mut cluster = start_cluster(config)?;
+    cluster.kill_process(LAGGARD);
+    cluster.run_for_ms(5_000)?;
+    cluster.restore_process(LAGGARD);
+    let ingress = record_ingress(&mut cluster, is_sync_answer);
+    cluster.run_for_ms(2_000)?;
+    ingress.take();
+    cluster.run_for_ms(1_000)?;
+    assert_eq!(ingress.take().stream_bytes, 0);
+    record_ingress(&mut cluster, |_| false);
+    assert_catches_up(&mut cluster, &[LAGGARD], 20 * SECOND)
+}
+
 /// The only near peer of `validator-3` answers every request with `Busy`.
 #[test]
 fn validator_that_the_quorum_needs_does_not_wait_for_a_busy_peer() -> TestResult {
