@@ -167,6 +167,8 @@ tests:
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="storage_blocked", subject="validator-1"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="watermark_outdated", subject="validator-1"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="certificate_expired", subject="validator-1"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="damaged_objects"}', values: 1x90}
+      - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="damaged_objects", subject="archive-0"}', values: 1x90}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -180,4 +182,5 @@ tests:
           - {labels: '{alertname="ClockSkew"}', value: 1}
           - {labels: '{alertname="StorageBlocked"}', value: 1}
           - {labels: '{alertname="WatermarkOutdated"}', value: 1}
+          - {labels: '{alertname="ObjectStoreProblem"}', value: 1}
           - {labels: '{alertname="CertificateExpired"}', value: 1}

@@ -95,6 +95,14 @@ groups:
           summary: "{{ $labels.subject }} cannot write its epoch_floor_file"
           runbook: docs/reference/monitoring.md#watermarkoutdated
 
+      - alert: ObjectStoreProblem
+        expr: hinterland:problem_node{kind=~"object_store_unavailable|damaged_objects|shared_object_store"}
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subject }} reports {{ $labels.kind }}, so no node prunes"
+          runbook: docs/reference/monitoring.md#objectstoreproblem
+
       - alert: CertificateExpired
         # Prometheus cannot scrape such a node, so the others report it.
         expr: hinterland:problem_node{kind="certificate_expired"}

@@ -83,10 +83,13 @@ pub enum ProblemKind {
     RolledBack,
     WatermarkOutdated,
     MissingRelease,
+    ObjectStoreUnavailable,
+    DamagedObjects,
+    SharedObjectStore,
 }
 
 impl ProblemKind {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 23] = [
         Self::NotMember,
         Self::Isolated,
         Self::GenesisInFuture,
@@ -107,6 +110,9 @@ impl ProblemKind {
         Self::RolledBack,
         Self::WatermarkOutdated,
         Self::MissingRelease,
+        Self::ObjectStoreUnavailable,
+        Self::DamagedObjects,
+        Self::SharedObjectStore,
     ];
 }
 

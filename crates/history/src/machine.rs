@@ -94,6 +94,11 @@ impl History {
         self.holds_lost_blocks
     }
 
+    /// Returns whether pruning waits because all archives have named the same object store.
+    pub fn has_shared_store(&self) -> bool {
+        self.statements.has_shared_store
+    }
+
     /// Records that `archive` holds the blocks at `heights`.
     pub fn record_statement(
         &mut self,
@@ -138,7 +143,7 @@ impl History {
     ) -> Option<HistoryAction> {
         let blocks = observation.blocks;
         let Some(archives) = self.retention.select_archives(observation.chain) else {
-            self.holds_lost_blocks = false;
+            (self.holds_lost_blocks, self.statements.has_shared_store) = (false, false);
             let has_pruned = blocks.pruned_height.max(blocks.estimated_pruned_height) > Height(0);
             return has_pruned.then_some(HistoryAction::Unprune);
         };

@@ -208,6 +208,11 @@ impl BlockMap {
         self.greatest_height = self.greatest_height.max(height);
     }
 
+    pub fn set_stored_heights(&mut self, heights: RangeSet<u64>) {
+        let last_height = Height(heights.last().map_or(0, |range| range.end - 1));
+        (self.stored, self.greatest_height) = (heights, self.greatest_height.max(last_height));
+    }
+
     pub fn remove_blocks(&mut self, heights: RangeInclusive<Height>) {
         self.stored.remove(to_range(&heights));
     }

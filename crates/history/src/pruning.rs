@@ -43,7 +43,11 @@ impl Retention {
 
 /// What each archive has stated since the last round of deletions, and when.
 #[derive(Default)]
-pub(crate) struct Statements(BTreeMap<NodeId, (ArchivedHeights, Instant)>);
+pub(crate) struct Statements {
+    by_archive: BTreeMap<NodeId, (ArchivedHeights, Instant)>,
+    /// Whether the last complete set of statements named too few object stores.
+    pub has_shared_store: bool,
+}
 
 impl Statements {
     pub fn insert_statement(
@@ -52,10 +56,11 @@ impl Statements {
         heights: ArchivedHeights,
         received_at: Instant,
     ) {
-        self.0.insert(archive, (heights, received_at));
+        self.by_archive.insert(archive, (heights, received_at));
     }
 
-    /// Returns what all `archives` hold, once each of them has made a new statement. A statement counts
+    /// Returns what all `archives` hold, once each of them has made a new statement and they use two
+    /// object stores. A statement counts
     /// only if `blocks` has the same declarations of lost blocks, because a correction returns heights
     /// that the statement has passed over.
     pub fn take_archived_heights(
@@ -64,18 +69,26 @@ impl Statements {
         blocks: &BlockMap,
         now: Instant,
     ) -> Option<ArchivedHeights> {
-        self.0.retain(|_, (heights, received_at)| {
+        self.by_archive.retain(|_, (heights, received_at)| {
             now < *received_at + STATEMENT_LIFETIME
                 && heights.lost_digest.is_none_or(|digest| digest == blocks.compute_lost_digest())
         });
-        let stated: Vec<_> =
-            archives.iter().map(|archive| Some(self.0.get(archive)?.0)).collect::<Option<_>>()?;
-        self.0.clear();
+        let stated: Vec<_> = archives
+            .iter()
+            .map(|archive| Some(self.by_archive.get(archive)?.0))
+            .collect::<Option<_>>()?;
+        self.by_archive.clear();
+        let store_ids = BTreeSet::from_iter(stated.iter().map(|heights| heights.store_id));
+        self.has_shared_store = store_ids.len() < MIN_ARCHIVE_COUNT;
+        if self.has_shared_store {
+            return None;
+        }
         Some(ArchivedHeights {
             last_height: stated.iter().map(|heights| heights.last_height).min()?,
             last_lost_height: stated.iter().map(|heights| heights.last_lost_height).max()?,
             lost_range_mask: stated.iter().fold(0, |mask, heights| mask | heights.lost_range_mask),
             lost_digest: stated.iter().find_map(|heights| heights.lost_digest),
+            ..ArchivedHeights::default()
         })
     }
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use hinterland_consensus::Fault;
 use hinterland_history::Retention;
+use hinterland_objects::ObjectStoreConfig;
 use hinterland_storage::{DEFAULT_SEGMENT_LENGTH, StateDirectory};
 use hinterland_types::{Chain, ChainId, Genesis, NodeId, NodeKeys, Regions, Role, parse_json_file};
 use serde::de::DeserializeOwned;
@@ -61,6 +62,8 @@ pub struct HistoryConfig {
     pub retention_blocks: u64,
     /// The greatest length of a segment of the log, which is the unit of pruning.
     pub segment_bytes: u32,
+    /// Where an archive keeps its history. By default that is `objects` in its data directory.
+    pub object_store: Option<ObjectStoreConfig>,
 }
 
 impl HistoryConfig {
@@ -84,6 +87,7 @@ impl Default for HistoryConfig {
             archives: Vec::new(),
             retention_blocks: 172_800,
             segment_bytes: DEFAULT_SEGMENT_LENGTH,
+            object_store: None,
         }
     }
 }
@@ -107,6 +111,7 @@ impl NodeConfig {
         paths.extend(&mut config.epoch_floor_file);
         paths.extend(&mut config.trust_file);
         paths.extend(&mut config.release_directory);
+        paths.extend(config.history.object_store.iter_mut().flat_map(|s| s.iter_paths_mut()));
         if let Some(tls) = &mut config.api_tls {
             paths.extend([&mut tls.certificate_file, &mut tls.key_file]);
         }
@@ -183,6 +188,9 @@ impl NodeConfig {
         }
         if self.is_archive() && !self.history.archives.is_empty() {
             return Err(NodeError::ArchivePrunes { node });
+        }
+        if !self.is_archive() && self.history.object_store.is_some() {
+            return Err(NodeError::UnusedObjectStore { node });
         }
         // An archive may be of a later epoch, of which the node learns from others.
         let is_unknown = |id: &&NodeId| id.role != Role::Archive;

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use hinterland_history::DiskBudget;
 use nix::sys::statvfs::statvfs;
 
+use crate::archive::DEFAULT_STORE_NAME;
 use crate::health::LocalHealth;
 
 /// The least interval between two listings of the data directory.
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval is at least this many times the duration of a listing, which is long on an archive.
+/// The interval is at least this many times the duration of a listing.
 const LISTING_INTERVAL_FACTOR: u32 = 200;
 
 pub(crate) struct DiskMeter {
@@ -79,7 +80,10 @@ fn add_files(directory: &Path, budget: &mut DiskBudget) {
     for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
         let (path, Ok(metadata)) = (entry.path(), entry.metadata()) else { continue };
         if metadata.is_dir() {
-            add_files(&path, budget);
+            // The objects grow with the chain's age, and count like the files of another program.
+            if !path.ends_with(DEFAULT_STORE_NAME) {
+                add_files(&path, budget);
+            }
             continue;
         }
         budget.total_bytes += metadata.len();

@@ -40,8 +40,14 @@ pub enum NodeError {
     WrongSnapshotThreshold { threshold: u64, retention_blocks: u64 },
     #[error("history.archives lists {archive}, which is not an archive")]
     UnknownArchive { archive: NodeId },
-    #[error("history.archives must be empty for {node}, because an archive never prunes")]
+    #[error(
+        "history.archives must be empty for {node}, because an archive prunes only what its own objects hold"
+    )]
     ArchivePrunes { node: NodeId },
+    #[error("history.object_store is set, but {node} is not an archive")]
+    UnusedObjectStore { node: NodeId },
+    #[error(transparent)]
+    ObjectStore(#[from] hinterland_objects::ConfigError),
     #[error(transparent)]
     ApiTls(#[from] TlsError),
     #[error(transparent)]
@@ -81,8 +87,8 @@ pub enum NodeError {
     RestorePlan(#[from] Box<RestorePlanError>),
     #[error(transparent)]
     Trust(#[from] Box<TrustError>),
-    #[error("the archive restarts to apply the blocks below its snapshot at height {height}")]
-    RestartRequired { height: Height },
+    #[error("the archive restarts, because {reason}")]
+    RestartRequired { reason: String },
     #[error(
         "data_directory has blocks of release {release}, and this binary is of {}; stage that release \
          with `hinterland upgrade stage`, so that {path} exists",

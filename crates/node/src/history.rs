@@ -12,6 +12,14 @@ use hinterland_types::{BlockState, Chain, FinalityProof, FinalizedBlock, Height}
 
 type Result<T> = std::result::Result<T, StorageError>;
 
+/// Maps a corrupt block and an outage of the object store to `None`, for a block that peers also have.
+pub(crate) fn ignore_unreadable<T>(result: Result<Option<T>>) -> Result<Option<T>> {
+    match result {
+        Err(StorageError::ObjectStore(_)) => Ok(None),
+        result => ignore_corruption(result),
+    }
+}
+
 /// Reading a snapshot's chunks fills a cache, which lives as long as this value.
 pub(crate) struct DiskHistory {
     log: StoreReader,
@@ -34,7 +42,7 @@ impl HistoryStore for DiskHistory {
     }
 
     fn read_synced(&self, height: Height, includes_block: bool) -> Result<Option<SyncedBlock>> {
-        let parts = ignore_corruption(self.log.read_packed(height, includes_block))?;
+        let parts = ignore_unreadable(self.log.read_packed(height, includes_block))?;
         Ok(parts.map(|(block, results, proof)| SyncedBlock::new(block, &results, proof)))
     }
 

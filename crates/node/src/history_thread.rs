@@ -11,7 +11,7 @@ use hinterland_history::{
     BlockMap, Fork, History, HistoryAction, ImportedIndex, Observation, Retention,
 };
 use hinterland_ledger::LedgerView;
-use hinterland_storage::{StateDirectory, StorageError, Store, StoreReader, ignore_corruption};
+use hinterland_storage::{StateDirectory, StorageError, Store, StoreReader};
 use hinterland_types::{
     ArchivedHeights, BlockRef, Chain, Directory, EpochRegistry, Height, LostBlocks, NodeId, clock,
 };
@@ -20,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::NodeError;
 use crate::disk_meter::DiskMeter;
 use crate::health::{HistoryHealth, LocalHealth};
+use crate::history::ignore_unreadable;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::storage::{Write, WriteQueue};
@@ -182,7 +183,9 @@ impl HistoryThread {
                     HistoryAction::Unprune => self.writes.push_write(Write::Unprune),
                     HistoryAction::Defer(height) => self.log.set_deferred_height(height),
                     HistoryAction::RebuildIndex(height) => {
-                        return Err(NodeError::RestartRequired { height });
+                        let reason =
+                            format!("it has the blocks below its snapshot at height {height}");
+                        return Err(NodeError::RestartRequired { reason });
                     }
                 }
             }
@@ -199,7 +202,7 @@ impl HistoryThread {
                 self.final_state = final_state;
             }
             HistoryInput::NextBlockStored(height) => {
-                if let Some(finalized) = ignore_corruption(self.log.read_finalized(height))? {
+                if let Some(finalized) = ignore_unreadable(self.log.read_finalized(height))? {
                     self.inbox
                         .push_event(Event::NextBlockRead(SyncedBlock::from(&finalized).into()));
                 }
@@ -248,6 +251,7 @@ impl HistoryThread {
             missing_block_count,
             is_backfill_paused,
             holds_lost_blocks,
+            has_shared_store: self.history.has_shared_store(),
         });
         self.metrics.missing_blocks.set(missing_block_count);
         self.metrics.backfill_paused.set(is_backfill_paused.into());

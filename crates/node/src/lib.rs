@@ -11,6 +11,8 @@
 //! | `checkpoint` | Writing checkpoints |
 //! | `member-index` | Indexing final results by member, on archives and producers |
 //! | `scrub` | On an archive, searching the log for damage |
+//! | `block-upload`, `state-upload`, `object-scrub` | On an archive, writing and checking its objects |
+//! | `objects` | The requests to the object store |
 //! | `watermark` | On a validator, the periodic writes of the watermark |
 //! | `api` | HTTP |
 //! | `log` | Writing to standard error |
@@ -18,6 +20,7 @@
 //! The protocol thread waits for none of the others. They report to it through one queue. It
 //! signs and verifies the protocol's messages itself, which the metric `event_seconds` measures.
 
+mod archive;
 mod checkpoints;
 mod config;
 mod disk_meter;
@@ -38,6 +41,7 @@ mod key_rotation;
 mod known_epochs;
 mod logging;
 mod metrics;
+mod object_threads;
 mod outbound;
 mod phases;
 mod readiness;
@@ -62,6 +66,7 @@ pub use config::{ApiTlsConfig, HistoryConfig, NodeConfig, parse_toml};
 pub use error::NodeError;
 pub use hinterland_api::install_panic_policy;
 pub use hinterland_consensus::Fault;
+pub use hinterland_objects::ObjectStoreConfig;
 pub use init::{init_node, init_node_with_chain};
 pub use logging::{schedule_exit, start_logging};
 pub use releases::{ReleaseDirectory, run_check};

@@ -6,12 +6,13 @@ use std::time::Duration;
 use hinterland_consensus::{Executor, RestoreError, RestoredExecutor, restore_executor};
 use hinterland_network::fetch_later_epochs;
 use hinterland_storage::{
-    CheckpointWriter, StorageError, Store, StoreContents, read_last_epoch, rebuild_epoch_proof,
-    set_aside_abandoned_blocks, store_epochs,
+    CheckpointWriter, ObjectHistory, StorageError, Store, StoreContents, read_last_epoch,
+    rebuild_epoch_proof, set_aside_abandoned_blocks, store_epochs,
 };
 use hinterland_types::{Chain, Epoch, FinalityProof, NodeKeys, ProofError, SafetyRecord};
 use tokio::runtime::Handle;
 
+use crate::archive::{import_checkpoint, import_epochs, open_objects};
 use crate::epochs::AddressRotation;
 use crate::execution::StopSignal;
 use crate::history::DiskHistory;
@@ -42,13 +43,21 @@ pub(crate) fn restore_ledger(
     stop: &StopSignal,
 ) -> Result<Option<Restored>, NodeError> {
     check_data_release(config)?;
+    let mut objects = open_objects(config, chain)?;
+    if let Some(objects) = &mut objects {
+        if import_epochs(config, objects, chain)? {
+            let reason = "its objects are of a later epoch".into();
+            return Err(NodeError::RestartRequired { reason });
+        }
+        objects.set_aside_abandoned_blocks(&config.data_directory, chain)?;
+    }
     // A certificate that is only fetched below abandons nothing: retired keys may have signed it.
     if chain.iter_restores().next().is_some() {
         let state = config.get_state_directory();
         state.inspect_checkpoints(chain)?;
         set_aside_abandoned_blocks(&config.data_directory, &state, chain, config.node)?;
     }
-    let opened = OpenedStore::open(config, chain)?;
+    let opened = OpenedStore::open(config, chain, objects)?;
     remove_report_nonce(config)?;
     let Some(chain) = recover_epochs(chain, &opened, runtime, stop)? else { return Ok(None) };
     let is_stopping = || stop.wait_timeout(Duration::ZERO);
@@ -68,9 +77,20 @@ pub(crate) struct OpenedStore {
 }
 
 impl OpenedStore {
-    pub fn open(config: &NodeConfig, chain: &Arc<Chain>) -> Result<Self, StorageError> {
+    pub fn open(
+        config: &NodeConfig,
+        chain: &Arc<Chain>,
+        objects: Option<ObjectHistory>,
+    ) -> Result<Self, NodeError> {
+        objects.iter().try_for_each(|objects| import_checkpoint(config, objects, chain))?;
         let checkpoint_epoch = config.get_state_directory().inspect_checkpoints(chain)?;
-        let (mut store, contents) = Store::open(&config.data_directory, chain.id(), config.node)?;
+        let (mut store, contents) = Store::open_with_objects(
+            &config.data_directory,
+            chain.id(),
+            config.node,
+            objects.map(Arc::new),
+        )?;
+        store.create_reader().compare_with_objects()?;
         store.set_segment_length(config.history.segment_bytes);
         let block_epoch = checkpoint_epoch.max(read_last_epoch(&store.create_reader())?);
         Ok(Self { store, contents, block_epoch })

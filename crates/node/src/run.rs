@@ -19,7 +19,7 @@ use crate::metrics::Metrics;
 use crate::releases::{Predecessor, check_data_release, select_release};
 use crate::runtimes::Runtimes;
 use crate::startup::Startup;
-use crate::{NodeConfig, NodeError};
+use crate::{NodeConfig, NodeError, ObjectStoreConfig};
 
 /// Covers the log, the trade index, checkpoints, the runtimes and the spare peer handshakes.
 const STORAGE_DESCRIPTOR_COUNT: usize = 384;
@@ -59,6 +59,7 @@ pub fn run_node(config: &NodeConfig, fault: Option<Fault>) -> Result<(), NodeErr
             Err(error @ NodeError::RestartRequired { .. }) => tracing::warn!("{error}"),
             result => return result,
         }
+        start_staged_release(&config)?;
     }
 }
 
@@ -77,6 +78,7 @@ fn start_staged_release(config: &NodeConfig) -> Result<(), NodeError> {
 pub fn check_node(config: &NodeConfig) -> Result<(), NodeError> {
     let (chain, _) = load_chain(config)?;
     check_data_release(config)?;
+    config.history.object_store.iter().try_for_each(ObjectStoreConfig::validate)?;
     hinterland_storage::check_log_formats(&config.data_directory, chain.id(), config.node)?;
     config.get_state_directory().inspect_checkpoints(&chain)?;
     let handle = Arc::new(SharedHandle::new(&chain, config.node, Arc::new(Metrics::new())));

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_consensus::Event;
-use hinterland_storage::Scrubber;
+use hinterland_storage::{ObjectHistory, Scrubber};
+use hinterland_types::ArchivedHeights;
 
 use crate::execution::StopSignal;
 use crate::health::LocalHealth;
@@ -23,7 +24,8 @@ const NON_ARCHIVE_READ_TIME: Duration = Duration::from_millis(40);
 
 pub(crate) struct ScrubThread {
     pub scrubber: Scrubber,
-    pub is_archive: bool,
+    /// Only an archive has them.
+    pub objects: Option<Arc<ObjectHistory>>,
     pub health: Arc<LocalHealth>,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
@@ -41,17 +43,15 @@ impl ScrubThread {
                 self.scrubber.start_pass();
             }
             self.scrubber.check_segments();
-            if self.is_archive {
+            if self.objects.is_some() {
                 self.scrubber.check_last_segment();
             }
             let read_time = self.verify_blocks();
-            if !self.scrubber.is_first_pass() {
+            self.objects.iter().for_each(|objects| self.state_heights(objects));
+            let has_read_objects =
+                self.objects.is_none() || self.health.lock_objects().is_first_pass_complete;
+            if !self.scrubber.is_first_pass() && has_read_objects {
                 self.health.record_first_scrub();
-            }
-            if self.is_archive {
-                let heights = self.scrubber.get_verified_heights();
-                self.metrics.archived_height.set(heights.last_height.0);
-                self.inbox.push_event(Event::HistoryStored { heights });
             }
             if self.stop.wait_timeout(STATUS_INTERVAL.saturating_sub(read_time)) {
                 return;
@@ -59,10 +59,24 @@ impl ScrubThread {
         }
     }
 
+    /// Makes no statement while the object store is in doubt.
+    fn state_heights(&self, objects: &ObjectHistory) {
+        let damaged_block_count = objects.count_damaged_blocks();
+        let store_id = {
+            let mut health = self.health.lock_objects();
+            health.damaged_block_count = damaged_block_count;
+            health.find_confirmed_store()
+        };
+        let Some(store_id) = store_id else { return };
+        let heights = ArchivedHeights { store_id, ..self.scrubber.get_verified_heights() };
+        self.metrics.archived_height.set(heights.last_height.0);
+        self.inbox.push_event(Event::HistoryStored { heights });
+    }
+
     /// Returns the time that it took.
     fn verify_blocks(&mut self) -> Duration {
         let start = Instant::now();
-        let limit = match (self.is_archive, self.scrubber.is_first_pass()) {
+        let limit = match (self.objects.is_some(), self.scrubber.is_first_pass()) {
             (_, true) => FIRST_PASS_READ_TIME,
             (true, false) => READ_TIME,
             (false, false) => NON_ARCHIVE_READ_TIME,

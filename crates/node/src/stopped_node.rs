@@ -14,6 +14,7 @@ use hinterland_types::{
 };
 use nix::unistd::Uid;
 
+use crate::archive::{import_epochs, open_objects};
 use crate::known_epochs::load_known_epochs;
 use crate::releases::check_data_release;
 use crate::restore::{OpenedStore, Restored};
@@ -53,9 +54,14 @@ impl StoppedNode {
         }
         check_data_release(config)?;
         let (genesis_chain, keys) = config.load_chain_and_keys()?;
+        let known_chain = Arc::new(load_known_epochs(config, &genesis_chain)?);
+        let objects = open_objects(config, &known_chain)?;
+        if let Some(objects) = &objects {
+            import_epochs(config, objects, &known_chain)?;
+        }
         let stored_chain = load_epochs(&config.data_directory, &genesis_chain)?;
         let known_chain = load_known_epochs(config, &genesis_chain)?;
-        let opened = OpenedStore::open(config, &Arc::new(known_chain.clone()))?;
+        let opened = OpenedStore::open(config, &Arc::new(known_chain.clone()), objects)?;
         let block_epoch = opened.block_epoch;
         let mut chain =
             if stored_chain.epoch() >= block_epoch { stored_chain } else { known_chain.clone() };

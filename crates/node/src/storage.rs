@@ -9,7 +9,7 @@ use hinterland_api::Api;
 use hinterland_api_types::BlockTiming;
 use hinterland_consensus::{Event, Publication};
 use hinterland_history::{Link, Repair};
-use hinterland_storage::{CheckpointWriter, StorageError, Store};
+use hinterland_storage::{CheckpointWriter, Eviction, StorageError, Store};
 use hinterland_types::{Block, Draft, Evidence, Height, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -47,6 +47,7 @@ pub(crate) enum Write {
     Link(Link),
     Prune(Height),
     Unprune,
+    Evict(Eviction),
     Evidence(Evidence),
 }
 
@@ -123,6 +124,7 @@ impl StorageThread {
                 }
                 Write::Link(link) => self.store.link_blocks(&link)?,
                 Write::Prune(height) => self.prune_segments(height)?,
+                Write::Evict(eviction) => while self.store.evict_segment(&eviction)? {},
                 Write::Unprune => self.store.reset_pruned_height()?,
                 Write::Persist { .. }
                 | Write::Block(_)
@@ -172,7 +174,7 @@ impl StorageThread {
                 self.health.set_imported_height(writer.get_imported_height());
                 self.store.record_snapshot(writer.get_height())
             }
-            Write::Link(_) | Write::Prune(_) | Write::Unprune => Ok(()),
+            Write::Link(_) | Write::Prune(_) | Write::Unprune | Write::Evict(_) => Ok(()),
             Write::Evidence(evidence) => self.store.append_evidence(evidence),
         }
     }

@@ -12,12 +12,13 @@ use hinterland_dissemination::VerificationTask;
 use hinterland_history::History;
 use hinterland_ledger::LedgerView;
 use hinterland_network::{Network, PeerScope};
-use hinterland_storage::{CheckpointWriter, Scrubber, Store};
+use hinterland_storage::{
+    BlockUploader, CheckpointUploader, CheckpointWriter, ObjectScrubber, Scrubber, Store,
+};
 use hinterland_types::{Height, Role, SafetyRecord};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::NodeError;
 use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
 use crate::disk_meter::DiskMeter;
 use crate::epoch_files::EpochWrite;
@@ -26,6 +27,7 @@ use crate::execution::{Execution, Job, StopSignal};
 use crate::history_thread::{FinalState, HistoryGuard, HistoryQueue, HistoryThread};
 use crate::inbox::Inbox;
 use crate::indexing::IndexThread;
+use crate::object_threads::{EvictionPolicy, ObjectThread, RequestGuard};
 use crate::outbound::MessageSender;
 use crate::readiness::{ReadinessSigner, follow_pending_change};
 use crate::recording::run_recorder;
@@ -36,6 +38,7 @@ use crate::serving::SyncServer;
 use crate::startup::Startup;
 use crate::storage::{StorageThread, Write, WriteQueue};
 use crate::watermark::EpochWatermark;
+use crate::{NodeError, ObjectStoreConfig};
 
 /// Dropping it stops the tasks, and the threads that no queue of the protocol stops.
 pub(crate) struct Subsystems<'node, 'scope, 'env> {
@@ -172,7 +175,7 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         let scrubbing = ScrubThread {
             scrubber: Scrubber::new(store.create_reader()),
             health: handle.health.clone(),
-            is_archive: config.is_archive(),
+            objects: store.create_reader().get_objects().cloned(),
             inbox: self.inbox.clone(),
             metrics: metrics.clone(),
             stop: self.create_stop_signal(),
@@ -207,6 +210,7 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
     ) -> Result<HistoryQueue, NodeError> {
         let Startup { config, registry, metrics, handle, api, .. } = self.node;
         let covered_height = Arc::new(AtomicU64::new(0));
+        self.start_object_threads(&store, covered_height.clone())?;
         let (history, history_receiver) = HistoryQueue::new();
         self.stop_guards.push(Box::new(HistoryGuard(history.clone())));
         let history_thread = HistoryThread {
@@ -245,6 +249,39 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         };
         spawn_thread(self.scope, "storage", move || storage.run_writes(write_receiver))?;
         Ok(history)
+    }
+
+    /// Does nothing unless the node is an archive.
+    fn start_object_threads(
+        &mut self,
+        store: &Store,
+        covered_height: Arc<AtomicU64>,
+    ) -> Result<(), NodeError> {
+        let Startup { config, registry, handle, .. } = self.node;
+        let log = store.create_reader();
+        let Some(objects) = log.get_objects().cloned() else { return Ok(()) };
+        let store_config = config.history.object_store.as_ref();
+        let [first, second, third] = [(); 3].map(|()| ObjectThread {
+            client: objects.get_client().clone(),
+            epochs: registry.clone(),
+            shares_disk: store_config.is_none_or(ObjectStoreConfig::is_default_location),
+            health: handle.health.clone(),
+            inbox: self.inbox.clone(),
+            stop: self.create_stop_signal(),
+        });
+        self.stop_guards.push(Box::new(RequestGuard(objects.get_client().clone())));
+        let blocks =
+            BlockUploader::new(objects.clone(), log.clone(), config.data_directory.clone());
+        spawn_thread(self.scope, "block-upload", move || first.run_block_uploads(blocks))?;
+        let checkpoints = CheckpointUploader::new(objects.clone(), config.get_state_directory());
+        spawn_thread(self.scope, "state-upload", move || {
+            second.run_checkpoint_uploads(checkpoints)
+        })?;
+        let scrubber = ObjectScrubber::new(objects, log.clone());
+        let retention_blocks = config.history.retention_blocks;
+        let eviction =
+            EvictionPolicy { log, retention_blocks, covered_height, writes: self.writes.clone() };
+        spawn_thread(self.scope, "object-scrub", move || third.run_scrubs(scrubber, eviction))
     }
 
     /// Starts the executor thread and the verifier thread.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hinterland_consensus::{Event, SyncedBlock, select_verified_blocks};
 use hinterland_history::{DiskBudget, Fork, History, HistoryAction, Observation, Retention};
 use hinterland_types::{
-    BlockState, Directory, FinalizedBlock, Height, MIN_ARCHIVE_COUNT, NodeId, Role,
+    ArchivedHeights, BlockState, Directory, FinalizedBlock, Height, MIN_ARCHIVE_COUNT, NodeId, Role,
 };
 
 use crate::cluster::Cluster;
@@ -63,7 +63,9 @@ impl Cluster {
     /// Returns the event with which an archive states what it holds.
     pub(crate) fn create_statement(&mut self, index: usize) -> Event {
         self.schedule_input(self.now() + STATEMENT_INTERVAL, index, Input::Scrub);
-        Event::HistoryStored { heights: self.hosts[index].disk.block_map.get_archived_heights() }
+        let heights = self.hosts[index].disk.block_map.get_archived_heights();
+        // Each host's disk is an object store of its own.
+        Event::HistoryStored { heights: ArchivedHeights { store_id: index as u64, ..heights } }
     }
 
     pub(crate) fn repair_blocks(

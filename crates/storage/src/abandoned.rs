@@ -2,10 +2,12 @@
 
 use std::path::Path;
 
-use hinterland_types::{BlockHeader, Chain, Height, NodeId, ProofError};
+use hinterland_types::{
+    BlockHeader, BlockRef, Chain, Epoch, FinalityProof, Height, NodeId, ProofError,
+};
 
-use crate::error::{Result, ignore_corruption};
-use crate::{StateDirectory, Store, StoreReader};
+use crate::error::Result;
+use crate::{StateDirectory, Store};
 
 const DIRECTORY_NAME: &str = "abandoned";
 
@@ -21,8 +23,13 @@ pub fn set_aside_abandoned_blocks(
 ) -> Result<Option<Height>> {
     let directory = data_directory.join(DIRECTORY_NAME);
     let (store, _) = Store::open(data_directory, chain.id(), node)?;
-    state.move_checkpoints(&directory, |header| is_abandoned(chain, header))?;
-    let kept_height = find_kept_height(&store.create_reader(), chain)?;
+    state.move_checkpoints(&directory, |header| {
+        is_abandoned(chain, header.epoch, header.to_ref())
+    })?;
+    let log = store.create_reader();
+    let kept = find_kept_block(chain, log.get_greatest_height(), |base| log.read_next_proof(base))?;
+    let kept_height = kept.header.map_or(Height(0), |header| header.height);
+    let kept_height = kept.has_abandoned_block.then_some(kept_height);
     if let Some(kept_height) = kept_height {
         let path = directory.display();
         tracing::warn!(%kept_height, %path, "setting aside the blocks that a restore has abandoned");
@@ -31,30 +38,35 @@ pub fn set_aside_abandoned_blocks(
     Ok(kept_height)
 }
 
-fn is_abandoned(chain: &Chain, header: &BlockHeader) -> bool {
-    matches!(chain.check_block(header.epoch, header.to_ref()), Err(ProofError::Abandoned { .. }))
+pub(crate) fn is_abandoned(chain: &Chain, epoch: Epoch, block: BlockRef) -> bool {
+    matches!(chain.check_block(epoch, block), Err(ProofError::Abandoned { .. }))
 }
 
-/// Returns the greatest stored height that is not abandoned, or 0, if a later one is abandoned.
-fn find_kept_height(log: &StoreReader, chain: &Chain) -> Result<Option<Height>> {
+pub(crate) struct KeptBlock {
+    /// The last intact block that is not abandoned.
+    pub header: Option<BlockHeader>,
+    pub has_abandoned_block: bool,
+}
+
+/// `read_next_proof` returns the proof of the first intact block above a height.
+pub(crate) fn find_kept_block(
+    chain: &Chain,
+    greatest_height: Height,
+    read_next_proof: impl Fn(Height) -> Result<Option<FinalityProof>>,
+) -> Result<KeptBlock> {
     // The descendants of an abandoned block are abandoned, which permits a binary search.
-    let (mut kept_height, mut end) = (Height(0), log.get_greatest_height().next());
-    let mut has_abandoned_block = false;
+    let (mut kept_height, mut end) = (Height(0), greatest_height.next());
+    let mut kept = KeptBlock { header: None, has_abandoned_block: false };
     while kept_height.next() < end {
         let middle = Height(kept_height.0.midpoint(end.0));
-        let Some(height) = log.find_next_height(Height(middle.0 - 1)).filter(|&next| next < end)
-        else {
-            end = middle;
-            continue;
-        };
-        match ignore_corruption(log.read_proof(height))? {
-            Some(proof) if is_abandoned(chain, proof.header()) => {
-                (end, has_abandoned_block) = (middle, true);
+        let proof = read_next_proof(Height(middle.0 - 1))?;
+        match proof.as_ref().map(FinalityProof::header).filter(|header| header.height < end) {
+            Some(header) if is_abandoned(chain, header.epoch, header.to_ref()) => {
+                (end, kept.has_abandoned_block) = (middle, true);
             }
-            Some(_) => kept_height = height,
-            // The height is missing from now on.
-            None => {}
+            Some(header) => (kept_height, kept.header) = (header.height, Some(header.clone())),
+            None => end = middle,
         }
     }
-    Ok(has_abandoned_block.then_some(kept_height))
+    Ok(kept)
 }

@@ -40,8 +40,8 @@ pub fn rebuild_epoch_proof(log: &StoreReader, epoch: Epoch) -> Result<Option<Epo
     let mut high = log.get_greatest_height();
     while low < high {
         let base = Height(low.0.midpoint(high.0));
-        match read_next_epoch(log, base)? {
-            Some((height, stored_epoch)) if stored_epoch <= epoch => low = height,
+        match log.read_next_proof(base)? {
+            Some(proof) if proof.get_epoch() <= epoch => low = proof.header().height,
             _ => high = base,
         }
     }
@@ -57,14 +57,4 @@ pub fn read_last_epoch(log: &StoreReader) -> Result<Epoch> {
         }
     }
     Ok(Epoch(0))
-}
-
-/// Returns the height and the epoch of the first intact block above `base`.
-fn read_next_epoch(log: &StoreReader, base: Height) -> Result<Option<(Height, Epoch)>> {
-    while let Some(height) = log.find_next_height(base) {
-        if let Some(proof) = ignore_corruption(log.read_proof(height))? {
-            return Ok(Some((height, proof.get_epoch())));
-        }
-    }
-    Ok(None)
 }

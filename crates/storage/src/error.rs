@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use hinterland_ledger::SnapshotError;
+use hinterland_objects::RequestError;
 use hinterland_types::{ChainId, Height, NodeId, ProofError};
 
 use crate::files::is_data_loss;
@@ -40,6 +41,20 @@ pub enum StorageError {
     RecordTooLong { length: usize, limit: usize },
     #[error("the log in {directory} accepts no write after a failed one")]
     Poisoned { directory: PathBuf },
+    /// The store may answer later, so this is no reason to stop a running node.
+    #[error(transparent)]
+    ObjectStore(#[from] RequestError),
+    #[error(
+        "every manifest in the object store {location} is corrupt; restore the objects under \
+         manifests/ from a backup, or set another history.object_store.prefix"
+    )]
+    NoIntactManifest { location: String },
+    #[error(
+        "the object store and data_directory have different final blocks at height {height}; if the \
+         network was restored, run `hinterland restore install`; otherwise the chain has forked, so keep \
+         both, and give the archive an empty data_directory and another history.object_store.prefix"
+    )]
+    ForeignObjects { height: Height },
 }
 
 impl StorageError {

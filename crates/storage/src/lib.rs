@@ -1,7 +1,9 @@
-//! Durable storage: the log of blocks and voting state, the trade and member indexes, and checkpoints.
+//! Durable storage: the log of blocks and voting state, the trade and member indexes, checkpoints, and the objects
+//! of an archive.
 //! `docs/internals/storage.md` specifies the formats.
 
 mod abandoned;
+mod archive;
 mod envelope;
 mod epochs;
 mod error;
@@ -16,6 +18,10 @@ mod table;
 mod watermark;
 
 pub use abandoned::set_aside_abandoned_blocks;
+pub use archive::{
+    BlockUploader, CheckpointUploader, ManifestState, ObjectHistory, ObjectScrubber,
+    download_checkpoint, mount_objects,
+};
 pub use epochs::{load_epochs, read_last_epoch, rebuild_epoch_proof, store_epochs};
 pub use error::{StorageError, ignore_corruption};
 pub use files::{commit_file, sync_parent};
@@ -23,7 +29,7 @@ pub use index::{
     DiskTradeIndex, IdentityRecord, IndexFailure, create_trade_index, open_trade_index,
 };
 pub use log::{
-    DEFAULT_SEGMENT_LENGTH, EvidenceSummary, Scrubber, Store, StoreContents, StoreReader,
+    DEFAULT_SEGMENT_LENGTH, Eviction, EvidenceSummary, Scrubber, Store, StoreContents, StoreReader,
     StoredInvalidBlock, check_log_formats,
 };
 pub use member_index::{MemberIndex, MemberPart};

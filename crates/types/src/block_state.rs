@@ -42,4 +42,6 @@ pub struct ArchivedHeights {
     pub lost_range_mask: u64,
     /// The digest of the heights that it knows to be declared lost, or `None` if it lacks none of those.
     pub lost_digest: Option<Hash>,
+    /// Identifies the object store that holds the blocks. Archives on one store are one copy.
+    pub store_id: u64,
 }

@@ -20,6 +20,11 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A change of a node reaches every diagnosis after two heartbeats.
 const MAX_DIAGNOSIS_AGE: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const OBJECT_PROBLEMS: [ProblemKind; 3] = [
+    ProblemKind::ObjectStoreUnavailable,
+    ProblemKind::DamagedObjects,
+    ProblemKind::SharedObjectStore,
+];
 
 /// Prints the state, finalized height and lag of every node of the current epoch.
 ///
@@ -28,7 +33,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// older block and has finalized a block since the latest change of the nodes, every archive has
 /// checked its blocks since its start, and no problem stops the chain. With fewer than two archives,
 /// f + 1 validators, and at least two, or else all nodes must have checked theirs too. It
-/// is 1 as well if the chain contradicts the trust file, or a validator cannot write its watermark.
+/// is 1 as well if the chain contradicts the trust file, a validator cannot write its watermark, or the
+/// object store of an archive fails, has damaged objects or is that of all archives.
 #[derive(clap::Args)]
 pub struct Args {
     /// The genesis file, which lists the endpoints
@@ -184,6 +190,9 @@ async fn poll_nodes(reader: &ChainReader, max_lag: u64, deadline: Instant) -> Re
             }
             if problems.iter().any(|problem| problem.kind == ProblemKind::WatermarkOutdated) {
                 failures.push("a validator cannot write its epoch_floor_file".into());
+            }
+            if problems.iter().any(|problem| OBJECT_PROBLEMS.contains(&problem.kind)) {
+                failures.push("the archives do not hold two copies of the history".into());
             }
             if failures.is_empty() || is_last_poll {
                 return Report { chain, rows, problems, failures };

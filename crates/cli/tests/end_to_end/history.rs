@@ -15,6 +15,14 @@ const OLD_TRADE: &str = "/v1/trades/utility-000/utility-001/old";
 
 /// Starts a devnet with short history limits, settles `OLD_TRADE`, and returns its receipt.
 pub fn start_devnet(extra_arguments: &str) -> (Workspace, Value) {
+    start_configured_devnet(extra_arguments, |_, _| {})
+}
+
+/// Like [`start_devnet`], and calls `configure` for each node.
+pub fn start_configured_devnet(
+    extra_arguments: &str,
+    configure: impl Fn(&Workspace, &mut NodeConfig),
+) -> (Workspace, Value) {
     let workspace = Workspace::with_devnet(&format!("--block-interval-ms 100 {extra_arguments}"));
     let devnet = workspace.open_devnet();
     for node in devnet.nodes() {
@@ -26,6 +34,7 @@ pub fn start_devnet(extra_arguments: &str) -> (Workspace, Value) {
             segment_bytes: 16_384,
             ..config.history
         };
+        configure(&workspace, &mut config);
         config.save(&node.config_file).unwrap();
     }
     devnet.stop_nodes().unwrap();
@@ -221,7 +230,7 @@ fn no_node_prunes_what_only_one_archive_holds() {
 }
 
 #[test]
-fn archive_reports_a_lost_segment_and_repairs_it_from_the_other_archive() {
+fn archive_reports_a_lost_object_and_repairs_it_from_the_other_archive() {
     let (workspace, receipt) = start_devnet("--archives 2");
     drop(workspace.restart_node("validator-1", &|_| {}));
     workspace.wait_for_blocks(80);
@@ -232,11 +241,12 @@ fn archive_reports_a_lost_segment_and_repairs_it_from_the_other_archive() {
         })
     };
     wait_for_readiness(200);
+    workspace.wait_for_eviction("archive-0");
     // No running node has the first blocks now, and nothing but the scrubber reads them.
     workspace.signal_node("archive-1", Signal::SIGKILL);
-    let segments = find_files(&workspace.get_node("archive-0").data_directory, "log");
-    fs::remove_file(&segments[0]).unwrap();
-    corrupt_file(&segments[2]);
+    let packs = workspace.list_packs("net/data/archive-0");
+    fs::remove_file(&packs[0]).unwrap();
+    corrupt_file(&packs[2]);
     assert_eq!(wait_for_readiness(503).1["code"], "storage_unavailable");
     let (_, status) = workspace.send_read("archive-0", "/v1/status").unwrap();
     assert!(status["missing_block_count"].as_u64().unwrap() > 0, "{status}");

@@ -137,11 +137,13 @@ fn export_holds_every_block_before_lost_ones_and_fails() {
 #[test]
 fn archive_returns_to_its_index_although_an_older_block_is_lost() {
     let (workspace, _) = start_devnet("--archives 2");
-    // Only the archives then hold their first segments, and their checkpoints are above those.
+    // Only the archives then hold the first blocks, and their checkpoints are above those.
     workspace.wait_for_deletions(3);
+    workspace.wait_for_eviction("archive-0");
+    workspace.wait_for_eviction("archive-1");
     let workspace = lose_blocks_of_running_nodes(workspace);
     for directory in ["net/data/archive-0", "net/data/archive-1", "newest/archive-1"] {
-        fs::remove_file(&find_files(&workspace.resolve_path(directory), "log")[0]).unwrap();
+        fs::remove_file(&workspace.list_packs(directory)[0]).unwrap();
     }
     start_restored_nodes(&workspace, "archive-0 archive-1");
     install_newest_archive(&workspace);

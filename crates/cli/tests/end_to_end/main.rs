@@ -23,6 +23,7 @@ mod missing_blocks;
 mod node_changes;
 mod node_health;
 mod node_startup;
+mod object_storage;
 mod operation;
 mod probes;
 mod receipt_bundle;

@@ -81,11 +81,12 @@ fn every_health_check_fails_until_a_block_that_all_nodes_lack_is_restored() {
 fn archives_that_apply_their_logs_again_repair_each_others_gaps() {
     let (workspace, receipt) = start_devnet("--archives 2");
     workspace.wait_for_deletions(20);
+    workspace.wait_for_eviction("archive-1");
     workspace.restart_network(|| {
-        for (archive, segment_index) in [("archive-0", 0), ("archive-1", 4)] {
-            let directory = workspace.get_node(archive).data_directory;
-            fs::remove_dir_all(directory.join("state")).unwrap();
-            fs::remove_file(&find_files(&directory, "log")[segment_index]).unwrap();
+        for (archive, pack_index) in [("archive-0", 0), ("archive-1", 4)] {
+            workspace.remove_checkpoints(archive);
+            fs::remove_file(&workspace.list_packs(&format!("net/data/{archive}"))[pack_index])
+                .unwrap();
         }
     });
     workspace.wait_until_status_passes();
@@ -116,18 +117,17 @@ fn pruning_continues_after_an_archive_is_replaced() {
 }
 
 #[test]
-fn archive_applies_the_blocks_above_its_gap_from_its_own_log() {
+fn archive_applies_the_blocks_above_its_gap_from_its_own_objects() {
     let (workspace, receipt) = start_devnet("--archives 1");
     // The loss must extend beyond height 63, up to which one answer of the archive repairs a peer.
     workspace.wait_for_blocks(120);
+    workspace.wait_for_eviction("archive-0");
     workspace.restart_network(|| {
         for node in workspace.open_devnet().nodes() {
             let segments = find_files(&node.data_directory, "log");
             if node.role == Role::Archive {
-                fs::remove_dir_all(node.data_directory.join("state")).unwrap();
-                let mut bytes = fs::read(&segments[0]).unwrap();
-                bytes[100..1_000].fill(0);
-                fs::write(&segments[0], bytes).unwrap();
+                workspace.remove_checkpoints("archive-0");
+                fs::remove_file(&workspace.list_packs("net/data/archive-0")[0]).unwrap();
             } else {
                 // Only the archive holds the blocks that all these ranges have in common.
                 segments[1..segments.len() - 3].iter().for_each(|path| corrupt_file(path));

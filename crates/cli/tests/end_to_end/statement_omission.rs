@@ -11,7 +11,7 @@ use hinterland_types::{Height, Role, encode};
 use serde_json::{Value, json};
 
 use crate::harness::{Workspace, wait_for_value};
-use crate::history::{find_files, start_devnet};
+use crate::history::start_devnet;
 
 const MEMBERS: [&str; 2] = ["utility-000", "auditor --participant utility-000"];
 
@@ -160,6 +160,8 @@ fn statement_of_a_pruned_day_comes_from_an_archive_and_fails_once_its_blocks_are
     let (workspace, receipt) = start_devnet("--archives 2");
     workspace.submit_as_agent("new", &[("new", "10")], 0);
     workspace.wait_for_deletions(3);
+    workspace.wait_for_eviction("archive-0");
+    workspace.wait_for_eviction("archive-1");
     let day = &receipt["trade"]["delivery_start"].as_str().unwrap()[.."2030-01-31".len()];
     let member = format!("--dir net --as utility-000 --day {day}");
     let statement = format!("statement {member} --time-zone UTC");
@@ -169,9 +171,13 @@ fn statement_of_a_pruned_day_comes_from_an_archive_and_fails_once_its_blocks_are
 
     let devnet = workspace.open_devnet();
     devnet.stop_nodes().unwrap();
-    let archives = devnet.nodes().iter().filter(|node| node.role == Role::Archive);
-    for directory in archives.map(|node| &node.data_directory) {
-        find_files(directory, "log")[..3].iter().for_each(|path| fs::remove_file(path).unwrap());
+    for directory in ["net/data/archive-0", "net/data/archive-1"] {
+        // A pack's name starts with its first height.
+        let end = format!("{:012}", receipt["height"].as_u64().unwrap() + 1);
+        let packs = workspace.list_packs(directory).into_iter();
+        packs
+            .take_while(|path| path.file_name().unwrap() < end.as_str())
+            .for_each(|path| fs::remove_file(path).unwrap());
     }
     for node in devnet.nodes() {
         // The member index is a copy of the results.

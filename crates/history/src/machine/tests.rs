@@ -147,7 +147,9 @@ impl Node {
     }
 
     fn record_statement(&mut self, archive_index: u16, height: u64) {
-        let heights = ArchivedHeights { last_height: Height(height), ..Default::default() };
+        let store_id = archive_index.into();
+        let heights =
+            ArchivedHeights { last_height: Height(height), store_id, ..Default::default() };
         self.history.record_statement(NodeId::new(Role::Archive, archive_index), heights, self.now);
     }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use hinterland_history::DiskBudget;
 use hinterland_types::{Height, Timestamp};
 
+use super::objects::ObjectHealth;
 use crate::signing_state::SigningState;
 
 /// A group of writes that takes longer than this counts as blocked.
@@ -21,6 +22,7 @@ pub(crate) struct LocalHealth {
     imported_height: AtomicU64,
     disk: Mutex<Disk>,
     history: Mutex<HistoryHealth>,
+    objects: Mutex<ObjectHealth>,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -30,6 +32,8 @@ pub(crate) struct HistoryHealth {
     pub is_backfill_paused: bool,
     /// Whether pruning waits at a stored block that is declared lost.
     pub holds_lost_blocks: bool,
+    /// Whether pruning waits because the archives use one object store.
+    pub has_shared_store: bool,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -99,6 +103,10 @@ impl LocalHealth {
 
     pub fn get_imported_height(&self) -> Option<Height> {
         Some(Height(self.imported_height.load(Ordering::Acquire))).filter(|height| height.0 > 0)
+    }
+
+    pub fn lock_objects(&self) -> MutexGuard<'_, ObjectHealth> {
+        self.objects.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn get_disk(&self) -> Disk {

@@ -8,6 +8,7 @@ mod clock;
 mod heartbeat;
 mod local;
 mod monitor;
+mod objects;
 mod peers;
 mod problems;
 mod survey;
@@ -17,6 +18,7 @@ use hinterland_types::{NodeId, Role};
 pub(crate) use self::heartbeat::Heartbeat;
 pub(crate) use self::local::{Disk, HistoryHealth, LocalHealth};
 pub(crate) use self::monitor::{Monitor, PeerEvent};
+pub(crate) use objects::ObjectTask;
 
 pub(crate) fn is_observer(node: NodeId) -> bool {
     matches!(node.role, Role::Leader | Role::Producer)

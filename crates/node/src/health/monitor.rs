@@ -190,7 +190,8 @@ impl Monitor {
                 (validity < CERTIFICATE_WARNING_PERIOD).then_some(ProblemKind::CertificateExpiring)
             }
         });
-        let lacks_blocks = self.handle.health.get_history().missing_block_count > 0;
+        let history = self.handle.health.get_history();
+        let objects = self.handle.health.lock_objects();
         let watermark_warning = match self.handle.health.get_signing_state() {
             SigningState::AwaitingRecovery => Some(ProblemKind::RolledBack),
             SigningState::EnabledWithOutdatedWatermark => Some(ProblemKind::WatermarkOutdated),
@@ -201,7 +202,10 @@ impl Monitor {
             watermark_warning,
             disk.is_blocked().then_some(ProblemKind::StorageBlocked),
             disk.is_nearly_full().then_some(ProblemKind::DiskNearlyFull),
-            lacks_blocks.then_some(ProblemKind::MissingBlocks),
+            (history.missing_block_count > 0).then_some(ProblemKind::MissingBlocks),
+            history.has_shared_store.then_some(ProblemKind::SharedObjectStore),
+            objects.describe_failure().map(|_| ProblemKind::ObjectStoreUnavailable),
+            (objects.damaged_block_count > 0).then_some(ProblemKind::DamagedObjects),
         ];
         self.report.warnings = warnings.into_iter().flatten().collect();
     }
@@ -283,6 +287,7 @@ impl Monitor {
             survey,
             knows_validators,
             signing_state: self.handle.health.get_signing_state(),
+            object_store_failure: self.handle.health.lock_objects().describe_failure(),
             connected_peer_count: self.sender.metrics.connected_peers.get(),
             time,
             is_before_genesis,

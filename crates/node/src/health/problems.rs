@@ -14,7 +14,7 @@ use crate::signing_state::{SigningState, count_confirming_validators, describe_r
 const MAX_NAMED_NODES: usize = 12;
 
 /// The problems of single nodes, with the start of their messages.
-const WARNINGS: [(ProblemKind, &str); 7] = [
+const WARNINGS: [(ProblemKind, &str); 10] = [
     (ProblemKind::DuplicateKey, "two processes run with the keys of"),
     (ProblemKind::StorageBlocked, "a write to the disk does not return on"),
     (
@@ -22,6 +22,9 @@ const WARNINGS: [(ProblemKind, &str); 7] = [
         "epoch_floor_file cannot be written, so a rollback may not show, on",
     ),
     (ProblemKind::MissingBlocks, "final blocks are missing from"),
+    (ProblemKind::ObjectStoreUnavailable, "the object store fails or is slow on"),
+    (ProblemKind::DamagedObjects, "objects with final blocks are absent or corrupt on"),
+    (ProblemKind::SharedObjectStore, "the archives use one object store, so nothing is pruned on"),
     (ProblemKind::DiskNearlyFull, "less than 5% of the disk is free on"),
     (ProblemKind::CertificateExpired, "the API certificate has expired on"),
     (ProblemKind::CertificateExpiring, "the API certificate expires within 14 days on"),
@@ -34,6 +37,8 @@ pub(super) struct Findings<'a> {
     /// Whether `survey` covers the validators.
     pub knows_validators: bool,
     pub signing_state: SigningState,
+    /// Why this node's own object store is unavailable, if it is.
+    pub object_store_failure: Option<String>,
     pub connected_peer_count: u64,
     /// The median of the validators' clocks, or else the system clock.
     pub time: Timestamp,
@@ -261,7 +266,12 @@ impl Findings<'_> {
             let nodes = self.list_warned_nodes(kind);
             let is_critical =
                 kind == ProblemKind::StorageBlocked && nodes.contains(&self.status.name);
-            let message = format!("{text} {}", join_names(nodes.iter()));
+            let mut message = format!("{text} {}", join_names(nodes.iter()));
+            if let (ProblemKind::ObjectStoreUnavailable, Some(cause)) =
+                (kind, &self.object_store_failure)
+            {
+                message = format!("{message}; {}: {cause}", self.status.name);
+            }
             (!nodes.is_empty()).then(|| create_problem(kind, is_critical, nodes, message))
         })
     }

@@ -11,6 +11,7 @@ use crate::scenario::{Damage, Nodes, Scenario, Topology};
 
 /// A run has several checkpoints and segments, and a node that is down for 8 s needs a snapshot.
 const SHORT_HISTORY: HistoryConfig = HistoryConfig {
+    object_store: None,
     checkpoint_interval_blocks: NonZeroU32::new(6).unwrap(),
     snapshot_threshold_blocks: 12,
     archives: Vec::new(),

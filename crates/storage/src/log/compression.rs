@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{Block, PackedBlock};
 
-use super::record::{MAX_PAYLOAD_LENGTH, RecordKey};
+use super::record::MAX_PAYLOAD_LENGTH;
 
 /// Encoding a block of this length takes about 15 ms. Longer ones come at rates at which the processor is
 /// the limit.
@@ -26,18 +26,15 @@ pub fn pack_block(block: &Block) -> Option<PackedBlock> {
 }
 
 /// Like [`decode_block`], but does no work on a record that is packed already.
-pub fn decode_packed_block(key: RecordKey, payload: &[u8]) -> Option<PackedBlock> {
-    match key {
-        RecordKey::Block { encoding: BlockEncoding::Columns, .. } => {
-            borsh::from_slice(payload).ok()
-        }
-        _ => decode_block(key, payload).map(|block| PackedBlock::new(&block)),
+pub fn decode_packed_block(encoding: BlockEncoding, payload: &[u8]) -> Option<PackedBlock> {
+    match encoding {
+        BlockEncoding::Columns => borsh::from_slice(payload).ok(),
+        _ => decode_block(encoding, payload).map(|block| PackedBlock::new(&block)),
     }
 }
 
-/// Returns `None` unless the record with `key` and `payload` is a block.
-pub fn decode_block(key: RecordKey, payload: &[u8]) -> Option<Block> {
-    let RecordKey::Block { encoding, .. } = key else { return None };
+/// Returns `None` unless `payload` is a block in `encoding`.
+pub fn decode_block(encoding: BlockEncoding, payload: &[u8]) -> Option<Block> {
     match encoding {
         BlockEncoding::Plain => borsh::from_slice(payload).ok(),
         BlockEncoding::Lz4 => {

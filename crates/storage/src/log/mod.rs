@@ -1,5 +1,6 @@
 //! The segmented, append-only log of blocks, finalizations, safety records and evidence.
 
+mod archived;
 mod catalog;
 mod compression;
 mod evidence;
@@ -14,4 +15,4 @@ pub use evidence::{EvidenceSummary, StoredInvalidBlock};
 pub use reader::StoreReader;
 pub use recovery::{StoreContents, check_log_formats};
 pub use scrubber::Scrubber;
-pub use writer::{DEFAULT_SEGMENT_LENGTH, Store};
+pub use writer::{DEFAULT_SEGMENT_LENGTH, Eviction, Store};

@@ -10,58 +10,87 @@ use hinterland_types::{
     Block, BlockResults, BlockState, FinalityProof, FinalizedBlock, Height, LostBlocks, PackedBlock,
 };
 
+use super::archived::decode_archived_block;
 use super::catalog::Catalog;
-use super::compression::{decode_block, decode_packed_block};
+use super::compression::{BlockEncoding, decode_block, decode_packed_block};
 use super::record::{Position, RecordKey};
 use super::segment::Segment;
-use crate::error::{Result, StorageError};
+use crate::ObjectHistory;
+use crate::error::{Result, StorageError, ignore_corruption};
 use crate::files::is_resource_exhaustion;
 
-type PackedParts = (Option<PackedBlock>, BlockResults, FinalityProof);
+pub(super) type BlockParts<B> = (Option<B>, BlockResults, FinalityProof);
+pub(super) type BlockDecoder<B> = fn(BlockEncoding, &[u8]) -> Option<B>;
 
 /// The reading half: cheap to clone, `Send` and `Sync`. It sees a record once `sync` has returned.
+/// On an archive it also reads the blocks that only the objects hold.
 #[derive(Clone)]
 pub struct StoreReader {
     catalog: Arc<RwLock<Catalog>>,
+    pub(super) objects: Option<Arc<ObjectHistory>>,
 }
 
 impl StoreReader {
-    pub(super) fn new(catalog: Catalog) -> Self {
-        Self { catalog: Arc::new(RwLock::new(catalog)) }
+    pub(super) fn new(catalog: Catalog, objects: Option<Arc<ObjectHistory>>) -> Self {
+        let reader = Self { catalog: Arc::new(RwLock::new(catalog)), objects };
+        reader.refresh_archived_heights();
+        reader
     }
 
     /// Returns `None` if `height` is missing. The read that discovers corruption returns
     /// [`StorageError::CorruptBlock`], and the height is missing from then on.
     pub fn read_finalized(&self, height: Height) -> Result<Option<FinalizedBlock>> {
-        self.read_height(height, |position| {
-            let Some((RecordKey::Finalization { block, .. }, (proof, results))) =
-                self.read_record(position)?
-            else {
-                return Ok(None);
-            };
-            Ok(self.read_block(block)?.map(|block| FinalizedBlock { block, results, proof }))
-        })
+        let parts = self.read_parts(height, Some(decode_block))?;
+        Ok(parts.and_then(|(block, results, proof)| {
+            Some(FinalizedBlock { block: Arc::new(block?), results: Arc::new(results), proof })
+        }))
     }
 
     /// Like [`Self::read_finalized`], but leaves the block packed, or omits it unless `includes_block`.
-    pub fn read_packed(&self, height: Height, includes_block: bool) -> Result<Option<PackedParts>> {
-        self.read_height(height, |position| {
+    pub fn read_packed(
+        &self,
+        height: Height,
+        includes_block: bool,
+    ) -> Result<Option<BlockParts<PackedBlock>>> {
+        self.read_parts(height, includes_block.then_some(decode_packed_block))
+    }
+
+    fn read_parts<B>(
+        &self,
+        height: Height,
+        decode: Option<BlockDecoder<B>>,
+    ) -> Result<Option<BlockParts<B>>> {
+        let read_log = |position| {
             let Some((RecordKey::Finalization { block, .. }, (proof, results))) =
                 self.read_record(position)?
             else {
                 return Ok(None);
             };
-            if !includes_block {
-                return Ok(Some((None, results, proof)));
-            }
-            let packed = self.decode_record(block, decode_packed_block)?;
-            Ok(packed.map(|packed| (Some(packed), results, proof)))
+            let Some(decode) = decode else { return Ok(Some((None, results, proof))) };
+            Ok(self.decode_block_record(block, decode)?.map(|block| (Some(block), results, proof)))
+        };
+        self.read_height(height, read_log, |objects| {
+            Ok(objects.read_block(height)?.and_then(|block| decode_archived_block(&block, decode)))
         })
     }
 
     /// Reads the proof, and so the header, without the block's batches.
     pub fn read_proof(&self, height: Height) -> Result<Option<FinalityProof>> {
-        self.read_height(height, |position| self.read_value(position))
+        self.read_height(
+            height,
+            |position| self.read_value(position),
+            |objects| Ok(objects.read_proof(height)?.and_then(|b| borsh::from_slice(&b).ok())),
+        )
+    }
+
+    /// Returns the proof of the first intact block above `base`.
+    pub(crate) fn read_next_proof(&self, base: Height) -> Result<Option<FinalityProof>> {
+        while let Some(height) = self.find_next_height(base) {
+            if let Some(proof) = ignore_corruption(self.read_proof(height))? {
+                return Ok(Some(proof));
+            }
+        }
+        Ok(None)
     }
 
     /// Reads the records of `height` like [`Self::read_finalized`], but checks only their checksums.
@@ -75,7 +104,7 @@ impl StoreReader {
             }
             result => result,
         };
-        let result = self.read_height(height, |position| match read_key(position)? {
+        let result = self.read_logged_height(height, |position| match read_key(position)? {
             Some(RecordKey::Finalization { block, .. }) => read_key(block),
             _ => Ok(None),
         });
@@ -135,7 +164,27 @@ impl StoreReader {
         self.write_catalog().blocks.deferred_height = height;
     }
 
+    /// Prefers the segments to the objects.
     fn read_height<T>(
+        &self,
+        height: Height,
+        read_log: impl FnOnce(Position) -> Result<Option<T>>,
+        read_objects: impl FnOnce(&ObjectHistory) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let logged = self.read_logged_height(height, read_log);
+        let is_absent = matches!(logged, Ok(None) | Err(StorageError::CorruptBlock { .. }));
+        match &self.objects {
+            Some(objects)
+                if is_absent && self.read_catalog().archived_heights.contains(&height.0) =>
+            {
+                let value = read_objects(objects)?.ok_or(StorageError::CorruptBlock { height });
+                value.map(Some).inspect_err(|_| self.refresh_archived_heights())
+            }
+            _ => logged,
+        }
+    }
+
+    pub(super) fn read_logged_height<T>(
         &self,
         height: Height,
         read: impl FnOnce(Position) -> Result<Option<T>>,
@@ -151,7 +200,18 @@ impl StoreReader {
 
     /// Returns `None` if the record at `position` is damaged.
     pub(super) fn read_block(&self, position: Position) -> Result<Option<Arc<Block>>> {
-        self.decode_record(position, |key, payload| decode_block(key, payload).map(Arc::new))
+        Ok(self.decode_block_record(position, decode_block)?.map(Arc::new))
+    }
+
+    pub(super) fn decode_block_record<B>(
+        &self,
+        position: Position,
+        decode: BlockDecoder<B>,
+    ) -> Result<Option<B>> {
+        self.decode_record(position, |key, payload| match key {
+            RecordKey::Block { encoding, .. } => decode(encoding, payload),
+            _ => None,
+        })
     }
 
     /// Decodes the start of the payload at `position`. Returns `None` if the record is damaged.
@@ -168,7 +228,7 @@ impl StoreReader {
         })
     }
 
-    fn decode_record<T>(
+    pub(super) fn decode_record<T>(
         &self,
         position: Position,
         decode: impl FnOnce(RecordKey, &[u8]) -> Option<T>,

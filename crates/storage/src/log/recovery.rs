@@ -12,6 +12,7 @@ use super::StoreReader;
 use super::catalog::Catalog;
 use super::record::{Entry, Position, RecordKey};
 use super::segment::{LogLocation, SEGMENT_HEADER_LENGTH, Segment, Summary};
+use crate::ObjectHistory;
 use crate::envelope::check_envelope_version;
 use crate::error::{IoContext, Result};
 use crate::files::{self, SalvagedBytes};
@@ -58,7 +59,10 @@ fn check_segments(segments: &[Segment]) -> Result<bool> {
     Ok(is_last_header_intact)
 }
 
-pub fn recover_log(location: &LogLocation) -> Result<RecoveredLog> {
+pub fn recover_log(
+    location: &LogLocation,
+    objects: Option<Arc<ObjectHistory>>,
+) -> Result<RecoveredLog> {
     let mut sealed_segments = location.list_segments()?;
     // Nothing is modified until every header and version has been checked.
     let is_last_header_intact = check_segments(&sealed_segments)?;
@@ -91,7 +95,7 @@ pub fn recover_log(location: &LogLocation) -> Result<RecoveredLog> {
         None => segment.create_empty_summary(),
     };
     replay.apply_segment(&segment, &summary);
-    replay.finish(segment, summary)
+    replay.finish(segment, summary, objects)
 }
 
 /// Reads the summary of a sealed segment, or rebuilds it if it does not match the segment. One that
@@ -193,17 +197,22 @@ impl Replay {
         }
     }
 
-    fn finish(mut self, segment: Segment, summary: Summary) -> Result<RecoveredLog> {
-        let catalog = self.catalog;
-        self.unfinalized_blocks.retain(|&height, _| catalog.find_finalization(height).is_none());
+    fn finish(
+        mut self,
+        segment: Segment,
+        summary: Summary,
+        objects: Option<Arc<ObjectHistory>>,
+    ) -> Result<RecoveredLog> {
+        let reader = StoreReader::new(self.catalog, objects);
+        let blocks = reader.get_block_map();
+        self.unfinalized_blocks.retain(|&height, _| !blocks.is_stored(height));
         let mut contents = StoreContents {
             safety_record: None,
-            contiguous_height: catalog.blocks.get_contiguous_height(Height(0)),
-            least_height: catalog.blocks.get_least_height(),
-            greatest_height: catalog.blocks.get_greatest_height(),
+            contiguous_height: blocks.get_contiguous_height(Height(0)),
+            least_height: blocks.get_least_height(),
+            greatest_height: blocks.get_greatest_height(),
             unfinalized_blocks: Vec::new(),
         };
-        let reader = StoreReader::new(catalog);
         if let Some(position) = self.safety_record {
             contents.safety_record = reader.read_value(position)?;
         }

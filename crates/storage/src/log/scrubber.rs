@@ -62,7 +62,7 @@ impl Scrubber {
     /// Starts the first pass `offset` blocks into the log, modulo its length. With a random `offset`, a node
     /// whose restarts interrupt every pass still reads every block. Call it before the first read.
     pub fn rotate_first_pass(&mut self, offset: u64) {
-        let base = self.reader.read_catalog().blocks.get_least_height().0.saturating_sub(1);
+        let base = self.reader.find_least_logged_height().map_or(0, |height| height.0 - 1);
         let height_count = self.reader.get_greatest_height().0 - base;
         self.rotation_height = Height(base + offset % height_count.max(1));
         self.pass_height = Some(self.rotation_height);
@@ -83,7 +83,7 @@ impl Scrubber {
 
     /// Returns what an archive may state.
     pub fn get_verified_heights(&self) -> ArchivedHeights {
-        let archived = self.reader.read_catalog().blocks.get_archived_heights();
+        let archived = self.reader.get_archived_heights();
         ArchivedHeights {
             last_height: archived.last_height.min(self.get_verified_height()),
             ..archived
@@ -158,10 +158,10 @@ impl Scrubber {
     }
 
     fn advance_pass(&mut self) -> Option<Height> {
-        self.pass_height = self.reader.find_next_height(self.pass_height?);
+        self.pass_height = self.reader.read_catalog().find_next_logged_height(self.pass_height?);
         if self.pass_height.is_none() && self.is_wrap_pending() {
             self.has_wrapped = true;
-            self.pass_height = self.reader.find_next_height(Height(0));
+            self.pass_height = self.reader.find_least_logged_height();
         }
         if self.is_first_pass && self.has_wrapped {
             self.pass_height.take_if(|height| *height > self.rotation_height);

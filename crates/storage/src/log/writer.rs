@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::Write;
 use std::mem;
 use std::path::Path;
+use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use hinterland_history::Link;
@@ -15,11 +16,13 @@ use hinterland_types::{
     SafetyRecord,
 };
 
+pub use self::removal::Eviction;
 use super::compression::{BlockEncoding, pack_block};
 use super::record::{Entry, Position, RecordKey};
 use super::recovery::{RecoveredLog, recover_log};
 use super::segment::{LogLocation, Segment, Summary};
 use super::{StoreContents, StoreReader};
+use crate::ObjectHistory;
 use crate::envelope::{encode_envelope, read_envelope};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, DirectoryLock};
@@ -102,12 +105,22 @@ impl Store {
         chain_id: ChainId,
         node: NodeId,
     ) -> Result<(Self, StoreContents)> {
+        Self::open_with_objects(directory, chain_id, node, None)
+    }
+
+    /// Like [`Self::open`]. The blocks of `objects` count as stored.
+    pub fn open_with_objects(
+        directory: &Path,
+        chain_id: ChainId,
+        node: NodeId,
+        objects: Option<Arc<ObjectHistory>>,
+    ) -> Result<(Self, StoreContents)> {
         let directory_lock = files::lock_directory(directory)?;
         let stored_pruned_height = read_envelope(&directory.join(PRUNED_HEIGHT_FILE_NAME))?;
         let stored_links: Option<Vec<_>> = read_envelope(&directory.join(LINKS_FILE_NAME))?;
         let location = LogLocation { directory: directory.into(), chain_id, node };
         let RecoveredLog { reader, contents, unfinalized_blocks, segment, summary } =
-            recover_log(&location)?;
+            recover_log(&location, objects)?;
         reader.write_catalog().synced_end = segment.get_position(summary.length);
         let to_range = |&(first, last): &(Height, Height)| first..=last;
         let unlinked_ranges =

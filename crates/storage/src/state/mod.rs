@@ -54,7 +54,45 @@ pub struct RestoredState {
     pub writer: CheckpointWriter,
 }
 
+/// The files from which a node can start.
+pub(crate) struct CheckpointFiles {
+    pub header: BlockHeader,
+    pub checkpoint_path: PathBuf,
+    pub journal_paths: Vec<PathBuf>,
+}
+
 impl StateDirectory {
+    /// Returns the files of the latest checkpoint from `min_height` on whose manifest is intact.
+    pub(crate) fn find_checkpoint_files(
+        &self,
+        min_height: Height,
+    ) -> Result<Option<CheckpointFiles>> {
+        for generation in self.list_generations()?.iter().rev().filter(|g| !g.is_imported) {
+            let heights = generation.list_checkpoints()?.into_iter().rev();
+            for height in heights.take_while(|&height| height >= min_height) {
+                let (proof, _) = match generation.read_manifest(height) {
+                    Err(StorageError::DamagedState { .. }) => continue,
+                    result => result?,
+                };
+                let journal = generation.get_journal();
+                let files = journal.list_files()?.into_iter().filter(|file| file.last <= height);
+                return Ok(Some(CheckpointFiles {
+                    header: proof.header().clone(),
+                    checkpoint_path: generation.get_checkpoint_path(height),
+                    journal_paths: files.map(|file| journal.get_path(file)).collect(),
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Durably creates an empty generation. The caller holds the lock of the directory.
+    pub(crate) fn create_generation_directory(&self) -> Result<PathBuf> {
+        self.remove_unfinished_files()?;
+        let directory = self.locate_next_generation(false)?.directory;
+        files::lock_directory(&directory).map(|_| directory)
+    }
+
     /// Returns the latest epoch that has signed an intact checkpoint, and fails if another version
     /// of the program has written a checkpoint, the journal or the index. It modifies nothing, so a
     /// node calls it before it opens its log.

@@ -8,7 +8,16 @@ use rangemap::RangeSet;
 use super::Store;
 use crate::error::{IoContext, Result, ignore_corruption};
 use crate::files;
+use crate::log::catalog::is_subset;
 use crate::log::recovery::load_summary;
+use crate::log::segment::Segment;
+
+/// Permits an archive to delete the segments without a block above `height` whose final blocks have all
+/// been read back from the objects.
+pub struct Eviction {
+    pub(crate) verified_heights: RangeSet<u64>,
+    pub(crate) height: Height,
+}
 
 impl Store {
     /// Deletes the oldest segment if it is sealed and has no block above `height`, and returns
@@ -24,35 +33,60 @@ impl Store {
         }
         self.raise_pruned_height(height);
         self.poison_on_error(|store| {
-            let oldest = store.reader.read_catalog().segments.values().next().cloned();
-            let active_sequence = store.active.segment.sequence();
-            let Some(segment) = oldest.filter(|oldest| oldest.sequence() != active_sequence) else {
+            let Some((segment, greatest_height)) = store.find_oldest_segment(height)? else {
                 return Ok(false);
             };
-            if store.oldest_segment.is_some_and(|(sequence, greatest_height)| {
-                sequence == segment.sequence() && greatest_height > height
-            }) {
-                return Ok(false);
-            }
-            let greatest_height = load_summary(&segment)?.get_greatest_height();
-            store.oldest_segment = Some((segment.sequence(), greatest_height));
-            if greatest_height > height {
-                return Ok(false);
-            }
-            store.copy_evidence(segment.sequence())?;
-            store.copy_safety_record()?;
-            store.sync()?;
             store.store_pruned_height(store.reader.get_pruned_height())?;
-            store.unfinalized_blocks.retain(|_, position| position.sequence != segment.sequence());
-            store.reader.write_catalog().remove_segment(segment.sequence(), greatest_height);
-            // A reader that has found damage may have removed the summary already.
-            std::fs::remove_file(segment.get_summary_path()).ok();
-            let result = files::ignore_data_loss(std::fs::remove_file(&segment.path));
-            result.context("remove", &segment.path)?;
-            // Deletions become durable in order, because a gap would hide the safety record.
-            files::sync_directory(&store.location.directory)?;
-            Ok(true)
+            let heights = 0..greatest_height.next().0;
+            store.delete_segment(&segment, &RangeSet::from_iter([heights])).map(|()| true)
         })
+    }
+
+    /// Like [`Self::prune_segment`], for an archive, whose objects go on serving the blocks.
+    pub fn evict_segment(&mut self, eviction: &Eviction) -> Result<bool> {
+        self.poison_on_error(|store| {
+            let Some((segment, _)) = store.find_oldest_segment(eviction.height)? else {
+                return Ok(false);
+            };
+            let catalog = store.reader.read_catalog();
+            let heights = catalog.get_segment_heights(segment.sequence());
+            if !is_subset(&heights, &(&eviction.verified_heights & &catalog.archived_heights)) {
+                return Ok(false);
+            }
+            drop(catalog);
+            store.delete_segment(&segment, &heights).map(|()| true)
+        })
+    }
+
+    /// Returns the oldest segment and its greatest height, if it is sealed and that is at most `height`.
+    fn find_oldest_segment(&mut self, height: Height) -> Result<Option<(Segment, Height)>> {
+        let oldest = self.reader.read_catalog().segments.values().next().cloned();
+        let active_sequence = self.active.segment.sequence();
+        let Some(segment) = oldest.filter(|oldest| oldest.sequence() != active_sequence) else {
+            return Ok(None);
+        };
+        if self.oldest_segment.is_some_and(|(sequence, greatest_height)| {
+            sequence == segment.sequence() && greatest_height > height
+        }) {
+            return Ok(None);
+        }
+        let greatest_height = load_summary(&segment)?.get_greatest_height();
+        self.oldest_segment = Some((segment.sequence(), greatest_height));
+        Ok((greatest_height <= height).then_some((segment, greatest_height)))
+    }
+
+    fn delete_segment(&mut self, segment: &Segment, heights: &RangeSet<u64>) -> Result<()> {
+        self.copy_evidence(segment.sequence())?;
+        self.copy_safety_record()?;
+        self.sync()?;
+        self.unfinalized_blocks.retain(|_, position| position.sequence != segment.sequence());
+        self.reader.write_catalog().remove_segment(segment.sequence(), heights);
+        // A reader that has found damage may have removed the summary already.
+        std::fs::remove_file(segment.get_summary_path()).ok();
+        let result = files::ignore_data_loss(std::fs::remove_file(&segment.path));
+        result.context("remove", &segment.path)?;
+        // Deletions become durable in order, because a gap would hide the safety record.
+        files::sync_directory(&self.location.directory)
     }
 
     /// Moves every segment with a final block above `height` to `directory`, and closes the log.

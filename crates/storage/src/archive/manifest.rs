@@ -1,0 +1,76 @@
+//! What the objects hold. The store has the latest two manifests, and the data directory a copy of the latest.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_objects::ObjectClient;
+use hinterland_types::{BlockRef, ChainId, Epoch};
+use rangemap::RangeSet;
+
+use super::objects::ContentId;
+use super::root::RootId;
+use super::tree::HeightTree;
+use crate::envelope::{encode_envelope, read_envelope};
+use crate::error::Result;
+use crate::files;
+
+pub const MANIFEST_DIRECTORY: &str = "manifests";
+const COPY_FILE_NAME: &str = "object-manifest";
+
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    pub chain_id: ChainId,
+    pub sequence: u64,
+    pub packs: HeightTree,
+    /// The heights of `packs` whose objects were absent or corrupt at their last read. They stay in
+    /// `packs`, because an operator may put the object back.
+    #[borsh(serialize_with = "serialize_ranges", deserialize_with = "deserialize_ranges")]
+    pub damaged: RangeSet<u64>,
+    /// The block at the greatest height of `packs`.
+    pub last_block: Option<(Epoch, BlockRef)>,
+    /// A page for each epoch proof, in order.
+    pub epoch_proofs: Vec<ContentId>,
+}
+
+impl Manifest {
+    pub fn new(chain_id: ChainId) -> Self {
+        let (sequence, packs, damaged, last_block, epoch_proofs) = Default::default();
+        Self { chain_id, sequence, packs, damaged, last_block, epoch_proofs }
+    }
+
+    pub fn get_intact_heights(&self) -> RangeSet<u64> {
+        let mut heights = self.packs.get_heights();
+        self.damaged.iter().for_each(|range| heights.remove(range.clone()));
+        heights
+    }
+
+    pub fn compute_id(&self) -> RootId {
+        RootId::compute(MANIFEST_DIRECTORY, self.sequence, &encode_envelope(self))
+    }
+
+    pub fn read_copy(data_directory: &Path) -> Result<Option<Self>> {
+        read_envelope(&data_directory.join(COPY_FILE_NAME))
+    }
+
+    /// The copy follows the object, so a copy that is ahead of the store shows that the store has lost data.
+    pub fn write_object_and_copy(
+        &self,
+        client: &ObjectClient,
+        data_directory: &Path,
+    ) -> Result<()> {
+        RootId::write_value(client, MANIFEST_DIRECTORY, self.sequence, self)?;
+        let path = data_directory.join(COPY_FILE_NAME);
+        files::replace_file(&path.with_added_extension("tmp"), &path, &encode_envelope(self))
+    }
+}
+
+fn serialize_ranges(ranges: &RangeSet<u64>, writer: &mut impl io::Write) -> io::Result<()> {
+    Vec::from_iter(ranges.iter()).serialize(writer)
+}
+
+fn deserialize_ranges(reader: &mut impl io::Read) -> io::Result<RangeSet<u64>> {
+    let ranges = Vec::<Range<u64>>::deserialize_reader(reader)?;
+    Ok(ranges.into_iter().filter(|range| !range.is_empty()).collect())
+}

@@ -1,0 +1,130 @@
+//! Reads the packs back: before the log drops its copy, while they are damaged, and all of them in a cycle.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use hinterland_types::Height;
+use rangemap::RangeSet;
+
+use super::ObjectHistory;
+use super::objects::Source;
+use super::pack::ChunkVerdict;
+use crate::StoreReader;
+use crate::error::Result;
+use crate::log::Eviction;
+
+/// The first pass reads the newest packs up to these limits, so it does not grow with the history. An
+/// incomplete copy of a store lacks those.
+const FIRST_PASS_BYTES: u64 = 256 << 20;
+const FIRST_PASS_PACK_COUNT: u64 = 256;
+
+/// The caller sets the pace. After an error, any call may be repeated.
+pub struct ObjectScrubber {
+    history: Arc<ObjectHistory>,
+    log: StoreReader,
+    /// The pass continues below this height.
+    pass_end: u64,
+    /// The bytes and the packs that the first pass may still read.
+    first_pass_budget: Option<(u64, u64)>,
+    /// The next check of a damaged pack starts at this height.
+    recheck_start: u64,
+    /// The heights of the log's oldest segments whose packs have been read.
+    verified_heights: RangeSet<u64>,
+}
+
+impl ObjectScrubber {
+    /// `log` was opened with `history`.
+    pub fn new(history: Arc<ObjectHistory>, log: StoreReader) -> Self {
+        Self {
+            history,
+            log,
+            pass_end: u64::MAX,
+            first_pass_budget: Some((FIRST_PASS_BYTES, FIRST_PASS_PACK_COUNT)),
+            recheck_start: 0,
+            verified_heights: RangeSet::new(),
+        }
+    }
+
+    pub fn is_first_pass(&self) -> bool {
+        self.first_pass_budget.is_some()
+    }
+
+    /// Reads the next older pack. Returns false instead at the end of a pass.
+    pub fn verify_next_pack(&mut self) -> Result<bool> {
+        let heights = self.history.get_heights();
+        let Some(range) = heights.iter().rfind(|range| range.start < self.pass_end) else {
+            let epoch_proofs = self.history.manifest.read().epoch_proofs.clone();
+            for id in epoch_proofs {
+                self.history.objects.read_page::<()>(id, Source::Store)?;
+            }
+            (self.pass_end, self.first_pass_budget) = (u64::MAX, None);
+            return Ok(false);
+        };
+        let (read_heights, length) = self.verify_pack(Height(range.end.min(self.pass_end) - 1))?;
+        self.pass_end = read_heights.start;
+        if let Some((byte_count, pack_count)) = self.first_pass_budget {
+            self.first_pass_budget = byte_count.checked_sub(length).zip(pack_count.checked_sub(1));
+            if self.first_pass_budget.is_none() {
+                // A node whose restarts interrupt every pass then still reads every pack.
+                self.pass_end = rand::random_range(0..=self.pass_end);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Reads the next damaged pack, which an operator may have put back. Returns false instead after the last.
+    pub fn recheck_next_pack(&mut self) -> Result<bool> {
+        let later = self.recheck_start..u64::MAX;
+        let range = self.history.manifest.read().damaged.overlapping(&later).next().cloned();
+        let Some(range) = range else {
+            self.recheck_start = 0;
+            return Ok(false);
+        };
+        self.recheck_start = self.verify_pack(Height(range.start.max(later.start)))?.0.end;
+        Ok(true)
+    }
+
+    /// Reads the packs of the log's oldest `segment_count` segments, as far as those have no block above
+    /// `height`. Returns what permits the deletion of the segments, unless there is none.
+    pub fn verify_oldest_segments(
+        &mut self,
+        segment_count: usize,
+        height: Height,
+    ) -> Result<Option<Eviction>> {
+        let Some(heights) = self.log.list_evictable_heights(segment_count, height) else {
+            return Ok(None);
+        };
+        self.verified_heights = self.verified_heights.intersection(&heights).collect();
+        for range in heights.iter() {
+            while let Some(gap) = self.verified_heights.gaps(range).next() {
+                let (read_heights, _) = self.verify_pack(Height(gap.start))?;
+                self.verified_heights.insert(read_heights);
+            }
+        }
+        let verified_heights =
+            self.verified_heights.intersection(&self.history.get_heights()).collect();
+        Ok(Some(Eviction { verified_heights, height }))
+    }
+
+    /// Records which blocks of the pack with `height` are intact. Returns its heights and its length.
+    fn verify_pack(&self, height: Height) -> Result<(Range<u64>, u64)> {
+        let result = self.history.verify_pack(height);
+        self.log.refresh_archived_heights();
+        result
+    }
+}
+
+impl ObjectHistory {
+    fn verify_pack(&self, height: Height) -> Result<(Range<u64>, u64)> {
+        let (heights, pack) = self.find_pack(height, Source::Store)?;
+        let Some(pack) = pack else { return Ok((heights, 0)) };
+        let (length, verdicts) = pack.verify_chunks(&self.objects)?;
+        for ChunkVerdict { heights, is_intact } in verdicts {
+            match is_intact {
+                true => self.manifest.write().damaged.remove(heights),
+                false => self.record_damage(heights),
+            }
+        }
+        Ok((heights, length))
+    }
+}

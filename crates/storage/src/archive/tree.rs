@@ -1,0 +1,149 @@
+//! The map from heights to objects. Its root has a bounded size, and its other nodes are pages in the store.
+//!
+//! An entry may expose only some heights of its node. Replacing or removing heights therefore changes
+//! only the root, and reads nothing.
+
+use std::io;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::Height;
+use rangemap::{RangeMap, RangeSet};
+
+use super::intersect_ranges;
+use super::objects::{ContentId, Objects, Source};
+use crate::error::Result;
+
+/// This many adjacent entries of one level move to a page.
+const PAGE_ENTRY_COUNT: usize = 128;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Leaf {
+    pub first: Height,
+    pub last: Height,
+    pub content: ContentId,
+}
+
+impl Leaf {
+    /// The middle segment bounds the size of a directory.
+    pub fn format_name(&self, directory: &str) -> String {
+        let (first, last) = (self.first.0, self.last.0);
+        format!("{directory}/{:07}/{first:012}-{last:012}-{}", first / 100_000, self.content.hash)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Node {
+    Leaf(Leaf),
+    /// A list of [`Branch`] values in ascending order, without a gap.
+    Page {
+        level: u8,
+        content: ContentId,
+    },
+}
+
+impl Node {
+    fn get_level(&self) -> u8 {
+        match *self {
+            Self::Leaf(_) => 0,
+            Self::Page { level, .. } => level,
+        }
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Branch {
+    heights: Range<u64>,
+    node: Node,
+}
+
+impl Branch {
+    /// Returns the leaf of `height` and the heights that it serves, or else those of a damaged page.
+    /// With [`Source::Store`], it checks the pages whose last height is `height`.
+    pub fn find_leaf(
+        mut self,
+        objects: &Objects,
+        height: Height,
+        source: Source,
+    ) -> Result<(Range<u64>, Option<Leaf>)> {
+        loop {
+            let content = match self.node {
+                Node::Leaf(leaf) => return Ok((self.heights, Some(leaf))),
+                Node::Page { content, .. } => content,
+            };
+            let is_last = height.next().0 == self.heights.end;
+            let source = if is_last { source } else { Source::Cache };
+            let page: Vec<Self> = objects.read_page(content, source)?.unwrap_or_default();
+            let Some(child) = page.into_iter().find(|child| child.heights.contains(&height.0))
+            else {
+                return Ok((self.heights, None));
+            };
+            self = Self { heights: intersect_ranges(&self.heights, &child.heights), ..child };
+        }
+    }
+}
+
+#[derive(Debug, Default, Clone, PartialEq)]
+pub struct HeightTree(RangeMap<u64, Node>);
+
+impl HeightTree {
+    pub fn get_heights(&self) -> RangeSet<u64> {
+        self.0.iter().map(|(heights, _)| heights.clone()).collect()
+    }
+
+    /// Returns the heights for which `other` lacks the same entry.
+    pub fn list_differences(&self, other: &Self) -> RangeSet<u64> {
+        let differs = |&(heights, node): &(&Range<u64>, &Node)| {
+            other.0.get_key_value(&heights.start) != Some((heights, node))
+        };
+        self.0.iter().filter(differs).map(|(heights, _)| heights.clone()).collect()
+    }
+
+    pub fn find_branch(&self, height: Height) -> Option<Branch> {
+        let (heights, &node) = self.0.get_key_value(&height.0)?;
+        Some(Branch { heights: heights.clone(), node })
+    }
+
+    pub fn remove_heights(&mut self, heights: Range<u64>) {
+        self.0.remove(heights);
+    }
+
+    /// Replaces whatever has served the heights of `leaf`, and writes the pages that have become full.
+    pub fn insert_leaf(&mut self, objects: &Objects, leaf: Leaf) -> Result<()> {
+        self.0.insert(leaf.first.0..leaf.last.next().0, Node::Leaf(leaf));
+        while let Some(page) = self.find_full_page() {
+            let heights = page[0].heights.start..page[PAGE_ENTRY_COUNT - 1].heights.end;
+            let level = page[0].node.get_level() + 1;
+            self.0.insert(heights, Node::Page { level, content: objects.write_page(&page)? });
+        }
+        Ok(())
+    }
+
+    fn find_full_page(&self) -> Option<Vec<Branch>> {
+        let branches = self.list_branches();
+        let are_siblings = |first: &Branch, second: &Branch| {
+            first.heights.end == second.heights.start
+                && first.node.get_level() == second.node.get_level()
+        };
+        let page = branches.chunk_by(are_siblings).find_map(|run| run.get(..PAGE_ENTRY_COUNT));
+        page.map(<[_]>::to_vec)
+    }
+
+    fn list_branches(&self) -> Vec<Branch> {
+        self.0.iter().map(|(heights, &node)| Branch { heights: heights.clone(), node }).collect()
+    }
+}
+
+impl BorshSerialize for HeightTree {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.list_branches().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for HeightTree {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let branches = Vec::<Branch>::deserialize_reader(reader)?.into_iter();
+        let branches = branches.filter(|branch| !branch.heights.is_empty());
+        Ok(Self(branches.map(|branch| (branch.heights, branch.node)).collect()))
+    }
+}

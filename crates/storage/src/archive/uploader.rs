@@ -1,0 +1,174 @@
+//! Copies the linked blocks of the log to packs, and writes the manifests.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hinterland_types::{BlockHeader, Chain, Epoch, FinalityProof, Hash, Height, encode};
+
+use super::ObjectHistory;
+use super::manifest::{MANIFEST_DIRECTORY, Manifest};
+use super::objects::ContentId;
+use super::pack::PackBuilder;
+use super::root::{RootId, delete_old_roots};
+use crate::StoreReader;
+use crate::error::{Result, StorageError};
+
+/// The newest blocks are uploaded at this interval, and whenever a segment is sealed or an epoch starts.
+const TAIL_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum ManifestState {
+    /// The store has the manifest of this process. Archives on one store get the same `store_id`.
+    Current { store_id: u64 },
+    /// It has lost that, or has one that the start could not read. The objects must be mounted again.
+    Outdated,
+}
+
+/// The caller sets the pace. After an error, any call may be repeated.
+pub struct BlockUploader {
+    history: Arc<ObjectHistory>,
+    log: StoreReader,
+    data_directory: PathBuf,
+    /// The latest manifest that is known to be durable.
+    stored: Manifest,
+    /// The later ones whose write has failed, and which the store may have nevertheless.
+    unconfirmed: Vec<RootId>,
+    is_synchronized: bool,
+    /// The time, the segment and the epoch of the last upload that reached the end of the log.
+    last_tail: Option<(Instant, u32, Epoch)>,
+}
+
+impl BlockUploader {
+    /// `log` was opened with `history`.
+    pub fn new(history: Arc<ObjectHistory>, log: StoreReader, data_directory: PathBuf) -> Self {
+        let (stored, is_synchronized) = (history.initial_manifest.clone(), history.is_synchronized);
+        let (unconfirmed, last_tail) = Default::default();
+        Self { history, log, data_directory, stored, unconfirmed, is_synchronized, last_tail }
+    }
+
+    /// Compares the store's latest manifest with that of this process, and stores new findings of damage.
+    /// Once another process has written a later manifest, this and every write fail.
+    pub fn check_manifest(&mut self) -> Result<ManifestState> {
+        let client = self.history.get_client().clone();
+        let roots = RootId::list(&client, MANIFEST_DIRECTORY)?;
+        let stored_id = self.stored.compute_id();
+        let is_own = |root: &RootId| *root == stored_id || self.unconfirmed.contains(root);
+        match roots.last() {
+            Some(root) if is_own(root) => self.is_synchronized = true,
+            Some(root) if self.is_synchronized && *root > stored_id => {
+                let reason =
+                    "another process has taken over this prefix; give each archive its own";
+                client.refuse_writes(reason.into());
+            }
+            _ => return Ok(ManifestState::Outdated),
+        }
+        client.check_writes("write", MANIFEST_DIRECTORY)?;
+        delete_old_roots(&client, &roots)?;
+        let manifest = self.history.manifest.read().clone();
+        if manifest != self.stored {
+            self.write_manifest(manifest, 0..0)?;
+        }
+        let store_id = Hash::of_bytes(&client.read_store_id()?).truncate() as u64;
+        Ok(ManifestState::Current { store_id })
+    }
+
+    /// Uploads at most one pack of the oldest blocks that the objects lack, and one of the newest if that
+    /// is due. Returns whether it has uploaded any. It must follow a [`ManifestState::Current`].
+    pub fn upload_blocks(&mut self, get_chain: impl Fn() -> Arc<Chain>) -> Result<bool> {
+        let (segment, epoch) = (self.log.get_active_sequence(), get_chain().epoch());
+        let is_tail_due = self.last_tail.is_none_or(|(time, last_segment, last_epoch)| {
+            time.elapsed() >= TAIL_INTERVAL || (last_segment, last_epoch) != (segment, epoch)
+        });
+        let (started_at, last_height) = (Instant::now(), self.history.get_last_height());
+        let ranges = self.log.list_unarchived_heights();
+        let is_tail = |heights: &&Range<u64>| heights.start > last_height.0;
+        let repair = ranges.iter().next().filter(|heights| !is_tail(heights));
+        let tail = ranges.iter().find(is_tail).filter(|_| is_tail_due);
+        for heights in repair.into_iter().chain(tail) {
+            self.upload_pack(heights.clone(), &get_chain)?;
+        }
+        if tail.is_some()
+            && ranges.last().map(|r| r.end) == Some(self.history.get_last_height().next().0)
+        {
+            self.last_tail = Some((started_at, segment, epoch));
+        }
+        Ok(repair.or(tail).is_some())
+    }
+
+    /// Uploads the first blocks of `heights`, up to a damaged one.
+    fn upload_pack(
+        &mut self,
+        heights: Range<u64>,
+        get_chain: impl Fn() -> Arc<Chain>,
+    ) -> Result<()> {
+        let mut builder = PackBuilder::new(Height(heights.start));
+        let mut manifest = self.history.manifest.read().clone();
+        let mut last_header = None;
+        for height in heights.map(Height) {
+            let Some((proof, block)) = self.log.read_logged_block(height)? else { break };
+            check_parent(&manifest, &proof)?;
+            builder.append_block(&block);
+            last_header = Some(proof.header().clone());
+            if builder.is_full() {
+                break;
+            }
+        }
+        let Some(header @ BlockHeader { height, epoch, .. }) = last_header else { return Ok(()) };
+        let leaf = builder.write_object(&self.history.objects)?;
+        manifest.packs.insert_leaf(&self.history.objects, leaf)?;
+        if height >= self.history.get_last_height() {
+            manifest.last_block = Some((epoch, header.to_ref()));
+        }
+        self.upload_epoch_proofs(&mut manifest, &get_chain())?;
+        self.write_manifest(manifest, leaf.first.0..leaf.last.next().0)
+    }
+
+    fn upload_epoch_proofs(&self, manifest: &mut Manifest, chain: &Chain) -> Result<()> {
+        let proofs = chain.list_epoch_proofs(chain.epoch());
+        let is_stored = |index: usize| {
+            manifest.epoch_proofs.get(index) == Some(&ContentId::compute(&encode(&proofs[index])))
+        };
+        let stored_count = (0..proofs.len()).rfind(|&index| is_stored(index)).map_or(0, |i| i + 1);
+        manifest.epoch_proofs.truncate(stored_count);
+        for proof in &proofs[stored_count..] {
+            manifest.epoch_proofs.push(self.history.objects.write_page(proof)?);
+        }
+        Ok(())
+    }
+
+    /// Readers use the pack of `new_heights` only once `manifest` is durable.
+    fn write_manifest(&mut self, mut manifest: Manifest, new_heights: Range<u64>) -> Result<()> {
+        let clear_damage = |manifest: &mut Manifest| {
+            if !new_heights.is_empty() {
+                manifest.damaged.remove(new_heights.clone());
+            }
+        };
+        clear_damage(&mut manifest);
+        manifest.sequence =
+            self.unconfirmed.last().map_or(self.stored.sequence, |r| r.sequence) + 1;
+        self.unconfirmed.push(manifest.compute_id());
+        manifest.write_object_and_copy(self.history.get_client(), &self.data_directory)?;
+        self.unconfirmed.clear();
+        {
+            let mut current = self.history.manifest.write();
+            clear_damage(&mut current);
+            *current = Manifest { damaged: current.damaged.clone(), ..manifest.clone() };
+        }
+        self.stored = manifest;
+        self.log.refresh_archived_heights();
+        Ok(())
+    }
+}
+
+/// The log and the objects may come from different backups.
+fn check_parent(manifest: &Manifest, proof: &FinalityProof) -> Result<()> {
+    let header = proof.header();
+    match manifest.last_block {
+        Some((_, last)) if last.height.next() == header.height && last.id != header.parent_id => {
+            Err(StorageError::ForeignObjects { height: last.height })
+        }
+        _ => Ok(()),
+    }
+}
