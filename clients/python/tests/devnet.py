@@ -14,6 +14,8 @@ from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 
+import httpx
+
 from hinterland import Chain, Client, Signer, Trade
 
 REPOSITORY = Path(__file__).resolve().parents[3]
@@ -46,6 +48,15 @@ class Devnet:
 
     def read_json(self, relative_path: str):
         return json.loads((self.directory / relative_path).read_text())
+
+    def list_node_urls(self) -> dict[str, str]:
+        return {node["name"]: node["api_url"] for node in self.read_json("devnet.json")["nodes"]}
+
+    def fetch_json(self, name: str, path: str, **parameters: object):
+        """Reads `path` from a validator as the member `name`, without the client."""
+        token = run_command("token", "--dir", self.directory, "--as", name).strip()
+        url, headers = self.list_node_urls()["validator-0"] + path, {"Authorization": f"Bearer {token}"}
+        return httpx.get(url, params=parameters, headers=headers, trust_env=False).raise_for_status().json()
 
     def load_chain(self) -> Chain:
         return Chain.load(self.directory / "genesis.json")

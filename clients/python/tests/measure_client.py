@@ -1,6 +1,7 @@
 """Times the client against a new devnet. Usage: measure_client.py TRADE_COUNT"""
 
 import random
+import statistics
 import sys
 import time
 from collections.abc import Iterator
@@ -10,6 +11,8 @@ from decimal import Decimal
 
 from devnet import DELIVERY_START, create_trade, start_devnet
 from hinterland import verify_receipt
+
+LATENCY_SAMPLE_COUNT = 30
 
 
 @contextmanager
@@ -34,6 +37,13 @@ def measure_client(trade_count: int) -> None:
         for index in range(trade_count)
     ]
     with start_devnet() as devnet, devnet.create_client("exchange") as exchange:
+        latencies_ms = []
+        for _ in range(LATENCY_SAMPLE_COUNT):
+            time.sleep(generator.uniform(0, 0.5))
+            start = time.perf_counter()
+            assert exchange.submit([create_trade(buyer="utility-002")]).get_resolutions()[0].outcome == "settled"
+            latencies_ms.append(1000 * (time.perf_counter() - start))
+        print(f"one trade: median {statistics.median(latencies_ms):.0f} ms, maximum {max(latencies_ms):.0f} ms")
         for name in ("submit", "submit again"):
             with measure_step(name):
                 resolutions = exchange.submit(trades).get_resolutions()

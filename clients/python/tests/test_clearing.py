@@ -3,16 +3,16 @@
 import copy
 import importlib.resources
 import json
+from dataclasses import replace
 from decimal import Decimal
 
-import httpx
 import pytest
 import xmlschema
 from pycamt.parser import Camt053Parser
 
 from devnet import create_trade, run_command, start_devnet
 from hinterland import AccessDeniedError, VerificationError, verify_receipt
-from hinterland.books import verify_book
+from hinterland.books import verify_book, verify_cancellations
 
 STATEMENT = """<?xml version="1.0" encoding="UTF-8"?>
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.02"><BkToCstmrStmt>
@@ -57,14 +57,15 @@ def test_member_and_agent_read_the_book_and_the_feed_has_every_entry(cleared_dev
 
 
 def test_altered_book_does_not_verify(cleared_devnet):
-    token = run_command("token", "--dir", cleared_devnet.directory, "--as", "utility-000").strip()
     with cleared_devnet.create_client("utility-000") as client:
-        height = client.get_book().height
-    url = cleared_devnet.read_json("devnet.json")["nodes"][0]["api_url"]
-    url += f"/v1/accounts/utility-000/book?with_paid_obligations=true&min_height={height}"
-    response = httpx.get(url, headers={"Authorization": f"Bearer {token}"}, trust_env=False).json()
+        book = client.get_book(with_paid_obligations=True)
+    query = {"with_paid_obligations": True, "min_height": book.height}
+    response = cleared_devnet.fetch_json("utility-000", "/v1/accounts/utility-000/book", **query)
     header = response["finality_proof"]["headers"][-1]
-    verify_book(bytes(32), header, response, "utility-000", with_paid=True)
+    chain_id = cleared_devnet.load_chain().id
+    assert verify_book(chain_id, header, response, "utility-000", with_paid=True) == replace(
+        book, height=header["height"]
+    )
     for alter in (
         lambda value: value["paid_obligations"].clear(),
         lambda value: value["book"]["unpaid_obligations"].clear(),
@@ -123,6 +124,10 @@ def test_lookup_and_feed_report_a_cancellation_and_a_transfer(cleared_devnet, tm
             assert [item.outcome for item in resolutions] == ["cancelled", "settled"]
             assert resolutions[0].result.height == status.result.height
         assert [item.trade for item in seller.list_cancellations()] == [trade]
+        query = {"with_cancellations": True, "min_height": seller.verified_height}
+        response = cleared_devnet.fetch_json("utility-003", "/v1/accounts/utility-003/book", **query)
+        cancellations = verify_cancellations(response["book"], response["cancellations"], needs_trades=True)
+        assert cancellations == seller.list_cancellations()
         assert [item.trade for item in agent.list_cancellations("utility-003")] == [None]
         assert (
             verify_receipt(

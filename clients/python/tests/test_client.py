@@ -1,28 +1,34 @@
 """The client against a devnet of honest nodes."""
 
 import json
+import threading
 from dataclasses import replace
 from datetime import timedelta
 from decimal import Decimal
-from unittest.mock import patch
 
 import pytest
 
 from devnet import DELIVERY_START, create_trade, run_command, start_devnet
-from hinterland import AccessDeniedError, Client, Confirmation, Position, Signer, verify_receipt
-from hinterland.reader import Reader
+from hinterland import AccessDeniedError, Client, Confirmation, KeyRefusedError, Position, Signer, verify_receipt
 
 
 def list_outcomes(submission):
     return [resolution.outcome for resolution in submission.get_resolutions()]
 
 
-def submit_without_feed(client, trades):
-    """Returns a submission that has sent its batch, and has not seen it execute."""
+def submit_until_accepted(client, proxy, trades):
+    """Returns once a producer has accepted the batch, whose result the client has not seen yet."""
+    is_accepted = threading.Event()
+
+    def record_acceptance(node, path, forward):
+        response = forward()
+        if path == "/v1/batches" and response[0] == 202:
+            is_accepted.set()
+        return response
+
+    proxy.intercept = record_acceptance
     submission = client.submit(trades, timeout_s=0)
-    with patch.object(Reader, "get_feed_page", side_effect=InterruptedError), pytest.raises(InterruptedError):
-        submission.wait_until_executed()
-    assert set(list_outcomes(submission)) == {"unknown"}
+    assert is_accepted.wait(60)
     return submission
 
 
@@ -62,11 +68,11 @@ def test_refusals_and_conflicts_are_reported_per_trade(create_client):
     assert list_outcomes(submission) == ["conflict", "mismatch", "outside_window"]
 
 
-def test_corrected_trade_settles_and_its_earlier_terms_conflict(create_client):
-    buyer = create_client("utility-000")
+def test_corrected_trade_settles_and_its_earlier_terms_conflict(create_client, proxy):
+    buyer = create_client("utility-000", endpoints=proxy.endpoints)
     trade = create_trade()
     correction = replace(trade, price_per_mwh=Decimal("-3.25"))
-    earlier_submission = submit_without_feed(buyer, [trade])
+    earlier_submission = submit_until_accepted(buyer, proxy, [trade])
     buyer.submit([correction], replace=True)
     assert list_outcomes(earlier_submission) == ["pending"]
     assert list_outcomes(create_client("utility-001").submit([correction])) == ["settled"]
@@ -114,14 +120,14 @@ def test_resolutions_name_the_differing_fields_and_who_has_to_act(create_client)
     assert list_outcomes(seller.submit([correction])) == ["settled"]
 
 
-def test_withdrawal_follows_its_confirmation_and_returns_the_result_that_came_first(create_client):
-    buyer = create_client("utility-000")
+def test_withdrawal_follows_its_confirmation_and_returns_the_result_that_came_first(create_client, proxy):
+    buyer = create_client("utility-000", endpoints=proxy.endpoints)
     seller = create_client("utility-001")
     withdrawn = create_trade()
     settled = create_trade()
     unknown = create_trade()
     seller.submit([settled])
-    confirmation = submit_without_feed(buyer, [withdrawn, settled])
+    confirmation = submit_until_accepted(buyer, proxy, [withdrawn, settled])
     withdrawal = buyer.withdraw([withdrawn, settled, unknown])
     assert list_outcomes(withdrawal) == ["withdrawn", "settled", "not_pending"]
     result = withdrawal.get_resolutions()[0].result
@@ -156,12 +162,12 @@ def test_lookup_accepts_url_syntax_in_a_trade_id(create_client, trade_id):
     ("fields", "message"),
     [
         ({"seller": "utility-000"}, "buyer and seller are both"),
-        ({"seller": "absent"}, "unknown participants"),
+        ({"seller": "absent"}, "seller absent is not a participant"),
         ({"buyer": "utility-002"}, "neither a party nor an agent"),
         ({"trade_id": "\ufeffT-1"}, "byte order mark"),
-        ({"zone": "absent"}, "unknown zone"),
-        ({"quantity_mwh": Decimal(0)}, "quantity_mwh is 0"),
-        ({"price_per_mwh": Decimal(-10000)}, "price_per_mwh is -10000"),
+        ({"zone": "absent"}, "zone absent does not exist"),
+        ({"quantity_mwh": Decimal(0)}, "quantity_mwh 0.000 must be positive"),
+        ({"price_per_mwh": Decimal(-10000)}, "price_per_mwh -10000.00 must be within"),
         ({"trade_id": "first", "duration_min": 60}, "other terms"),
     ],
 )
@@ -172,12 +178,12 @@ def test_invalid_trade_is_refused_with_its_index(create_client, fields, message)
 
 def test_key_of_another_member_is_refused(devnet):
     signer = Signer.load("utility-000", devnet.directory / "keys/utility-001.secret.json")
-    with Client(devnet.load_chain(), signer) as client, pytest.raises(ValueError, match="public key of utility-000"):
+    with Client(devnet.load_chain(), signer) as client, pytest.raises(KeyRefusedError, match="key of utility-000"):
         client.submit([create_trade()])
 
 
 def test_account_of_another_member_is_denied(create_client):
-    with pytest.raises(AccessDeniedError, match="forbidden"):
+    with pytest.raises(AccessDeniedError, match="status 403"):
         create_client("utility-000").get_account("utility-001")
 
 
@@ -278,4 +284,10 @@ def test_receipts_of_every_epoch_verify_offline_in_both_clients(tmp_path):
         run_command("verify", "--genesis", devnet.directory / "genesis.json", tmp_path)
         with devnet.create_client("utility-000", verified_height=client.verified_height) as buyer:
             assert buyer.find_trade(*resolutions[-1].trade.identity).result == resolutions[-1].result
-            assert sum(len(block.results) for block in buyer.read_feed()) == len(resolutions)
+            assert [result.create_receipt()["block_id"] for block in buyer.read_feed() for result in block.results] == [
+                receipt["block_id"] for receipt in receipts
+            ]
+            for block in buyer.read_feed():
+                assert [
+                    verify_receipt(devnet.load_chain(), it.create_receipt()) for it in block.results
+                ] == block.results

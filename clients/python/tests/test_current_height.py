@@ -1,8 +1,6 @@
 """A new client's first read includes what another client has seen."""
 
-import time
 from collections import Counter
-from unittest.mock import patch
 
 import pytest
 
@@ -44,7 +42,7 @@ def test_without_a_quorum_only_a_client_with_a_height_reads(create_client, proxy
     proxy.intercept = lambda node, path, forward: refusal if node in ("validator-0", "validator-1") else forward()
     client = create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=0)
     assert client.submit([create_trade()]).get_resolutions()[0].outcome == "settled"
-    with pytest.raises(UnavailableError, match="of 4 validators serve reads, expected 3"):
+    with pytest.raises(UnavailableError, match="of the 3 required validators answered"):
         client.get_account()
     client = create_client("exchange", endpoints=proxy.endpoints, verified_height=resolution.result.height)
     assert client.get_account().height >= resolution.result.height
@@ -52,19 +50,8 @@ def test_without_a_quorum_only_a_client_with_a_height_reads(create_client, proxy
 
 def test_one_validator_behind_every_name_is_no_quorum(create_client, proxy):
     endpoints = dict.fromkeys(proxy.endpoints, proxy.endpoints["validator-0"])
-    with pytest.raises(UnavailableError, match="of 4 validators serve reads, expected 3"):
+    with pytest.raises(UnavailableError, match="of the 3 required validators answered"):
         create_client("exchange", endpoints=endpoints, read_timeout_s=0).get_account()
-
-
-@pytest.mark.parametrize("offset_s", [-360, 2 * 86_400])
-def test_client_works_with_a_wrong_clock_and_after_a_clock_step(create_client, offset_s):
-    running_client = create_client("exchange")
-    feed = running_client.read_feed(running_client.get_account().height, follow=True)
-    next(feed)
-    get_time = time.time
-    with patch("time.time", lambda: get_time() + offset_s):
-        [resolution] = create_client("exchange").submit([create_trade()]).get_resolutions()
-        assert resolution.result in next(block for block in feed if block.height == resolution.result.height).results
 
 
 def test_statuses_of_several_rounds_form_a_quorum(create_client, proxy):

@@ -1,12 +1,9 @@
 """Feed cursors across a restore of the whole network."""
 
-from unittest.mock import patch
-
 import pytest
 
 from devnet import create_trade, start_devnet
 from hinterland import Chain, Client, CursorMismatchError
-from hinterland.reader import Reader
 
 
 def list_trades(blocks):
@@ -29,6 +26,8 @@ def test_cursor_of_a_block_that_a_restore_has_removed_is_refused(is_certified, t
             client.submit([lost])
             open_feed = client.read_feed(after_cursor=kept_block.cursor, follow=True)
             lost_block = next(block for block in open_feed if block.results)
+            buyer = Client(chain, devnet.load_signer("utility-000"))
+            removed_submission = buyer.submit([create_trade()])
             (devnet.restore_backup if is_certified else devnet.start_from_images)()
             with devnet.create_client("exchange") as new_client:
                 new_client.submit([new])
@@ -41,33 +40,20 @@ def test_cursor_of_a_block_that_a_restore_has_removed_is_refused(is_certified, t
                     assert list_trades(new_client.read_feed(kept_block.height)) == [new]
                 with pytest.raises(CursorMismatchError, match=lost_block.cursor):
                     list(new_client.read_feed(after_cursor=lost_block.cursor))
+            with buyer, pytest.raises(CursorMismatchError):
+                removed_submission.wait_until_resolved()
+            assert removed_submission.get_resolutions()[0].outcome == "unknown"
             with pytest.raises(CursorMismatchError):
                 next(block for block in open_feed if block.height > lost_block.height + 50)
-        reason = "before a restore" if is_certified else "it ends at height"
+        reason = "before a restore" if is_certified else "does not contain the block"
         with devnet.create_client("exchange") as client, pytest.raises(CursorMismatchError, match=reason):
             list(client.read_feed(1_000_000))
 
 
 def test_cursor_beyond_the_chain_is_refused_at_once(create_client):
     for verified_height in (0, 1_000_000):
-        with pytest.raises(CursorMismatchError, match="it ends at height"):
+        with pytest.raises(CursorMismatchError, match="does not contain the block"):
             next(create_client("exchange", verified_height=verified_height).read_feed(after_cursor=f"1000000:{0:064}"))
-
-
-@pytest.mark.parametrize("height_offset", [0, 1_000_000], ids=["regrown chain", "lower chain"])
-def test_submission_stops_if_the_chain_lacks_its_last_block(create_client, height_offset):
-    client = create_client("utility-000")
-    get_directory = Reader.get_directory
-
-    def get_removed_directory(*arguments):
-        header, directory = get_directory(*arguments)
-        return header | {"attempt": 99, "height": header["height"] + height_offset}, directory
-
-    with patch.object(Reader, "get_directory", get_removed_directory):
-        submission = client.submit([create_trade()], timeout_s=0)
-    with pytest.raises(CursorMismatchError):
-        submission.wait_until_executed()
-    assert submission.get_resolutions()[0].outcome == "unknown"
 
 
 def test_height_alone_shows_a_restore_after_the_chain_has_regrown():
@@ -89,5 +75,5 @@ def test_height_alone_shows_a_restore_after_the_chain_has_regrown():
 
 @pytest.mark.parametrize("cursor", ["", "12-0", "12:ab", "0:" + "0" * 64, "12@"])
 def test_malformed_cursor_is_refused(create_client, cursor):
-    with pytest.raises(ValueError, match="expected HEIGHT:BLOCK_ID"):
+    with pytest.raises(ValueError, match="HEIGHT:BLOCK_ID"):
         next(create_client("exchange").read_feed(after_cursor=cursor))

@@ -7,7 +7,6 @@ import pytest
 
 from devnet import create_trade
 from hinterland import UnavailableError
-from hinterland.earlier_results import MAX_LOOKUP_TRADES
 
 
 @pytest.fixture
@@ -23,7 +22,7 @@ def delay_delivery(trade):
 
 def test_only_a_later_delivery_under_a_used_identity_has_an_earlier_result(create_client, settled_trade):
     reused_trade = delay_delivery(settled_trade)
-    new_trades = [create_trade(seller=f"utility-00{1 + index % 3}") for index in range(2 * MAX_LOOKUP_TRADES)]
+    new_trades = [create_trade(seller=f"utility-00{1 + index % 3}") for index in range(20_000)]
     results = create_client("utility-000").find_earlier_results([*new_trades, settled_trade, reused_trade])
     assert {trade: (result.trade, result.outcome) for trade, result in results.items()} == {
         reused_trade: (settled_trade, "settled")

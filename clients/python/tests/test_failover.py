@@ -10,15 +10,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from unittest.mock import Mock, patch
 
 import pytest
 
 from devnet import BINARY, DELIVERY_START, create_trade, run_command, start_devnet
 from hinterland import Chain, Client, UnavailableError
-from hinterland.connections import Exchange, thread_state
-from hinterland.downloads import DownloadMonitor
-from hinterland.failover import Hedging, query_nodes
 
 
 @contextmanager
@@ -75,13 +71,10 @@ def replaced_devnet():
         yield devnet
 
 
-def test_lookup_passes_paused_validators_that_are_asked_first(archived_devnet):
-    """Asked one at a time, the three take 12 s."""
-    with (
-        archived_devnet.pause_nodes("validator-0", "validator-1", "validator-2"),
-        patch("random.sample", side_effect=lambda names, count: names),
-    ):
-        for trade_id, expected in [("known", "settled"), ("other", "unknown")]:
+def test_lookup_passes_paused_validators(archived_devnet):
+    """Asked one at a time, the three take 15 s. A new client starts at a random validator."""
+    with archived_devnet.pause_nodes("validator-0", "validator-1", "validator-2"):
+        for trade_id, expected in [("known", "settled"), ("other", "unknown")] * 4:
             with archived_devnet.create_client("exchange", read_timeout_s=8) as client:
                 assert client.find_trade("utility-000", "utility-001", trade_id).status == expected
 
@@ -110,14 +103,13 @@ def test_statement_passes_an_archive_whose_page_never_ends(archived_devnet, tmp_
 )
 def test_node_cannot_hold_a_call(devnet, prefix, repeated):
     with serve_endlessly(prefix, repeated) as url:
-        endpoints = {}
-        with devnet.create_client("exchange", read_timeout_s=3, endpoints=endpoints) as client:
-            client.synchronize_height()
-            endpoints.update({"producer-0": url, "producer-1": url})
+        with devnet.create_client("exchange", endpoints={"producer-0": url, "producer-1": url}) as client:
             assert client.submit([create_trade()], timeout_s=1).get_resolutions()[0].outcome == "unknown"
-            endpoints.update(dict.fromkeys(devnet.load_chain().node_sets[0].nodes, url))
-            with pytest.raises(UnavailableError) as error:
-                client.get_account()
+        client = devnet.create_client(
+            "exchange", read_timeout_s=3, endpoints=dict.fromkeys(devnet.list_node_urls(), url)
+        )
+        with client, pytest.raises(UnavailableError) as error:
+            client.get_account()
     assert any(node.startswith("validator") for node in error.value.node_errors)
 
 
@@ -184,10 +176,12 @@ def test_endless_response_of_the_preferred_validator_does_not_hold_a_read(devnet
     proxy.intercept = fail_once
     with (
         serve_endlessly(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", chunk) as url,
-        patch("random.sample", side_effect=lambda names, count: names),
-        devnet.create_client("exchange", endpoints=proxy.endpoints | {"validator-0": url}, read_timeout_s=20) as client,
     ):
-        assert client.submit([create_trade()]).get_resolutions()[0].outcome == "settled"
+        # Each client prefers a random validator, and all reach this one once the others have failed.
+        for _ in range(3):
+            failed_nodes.clear()
+            with devnet.create_client("exchange", endpoints=proxy.endpoints | {"validator-0": url}) as client:
+                assert client.submit([create_trade()]).get_resolutions()[0].outcome == "settled"
 
 
 @pytest.mark.parametrize(
@@ -220,49 +214,26 @@ def test_response_that_takes_longer_than_the_read_timeout_arrives_over_a_slow_li
     assert read(create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=8)) == expected
 
 
-def test_copies_that_share_a_link_unevenly_extend_the_deadline():
-    running = {str(index): Exchange() for index in range(16)}
-    for index, exchange in enumerate(running.values()):
-        exchange.byte_count = index * 2000
-    monitor = DownloadMonitor(now=0)
-    monitor.record_copies(running, len(running), 0, now=8)
-    assert monitor.min_deadline > 30
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nodes that send at one rate look like a slow link")
+def test_two_nodes_that_send_endless_responses_do_not_extend_the_deadline(create_client, proxy):
+    """Each sends 20 kB/s, and would reach the limit on the length of the positions after minutes."""
 
+    def generate_padding():
+        while True:
+            time.sleep(0.1)
+            yield b" " * 2000
 
-def test_no_further_copy_is_requested_before_the_first_answer():
-    def request(node):
-        thread_state.exchange.start_timer(10)
-        time.sleep(1)
+    def intercept(node, path, forward):
+        if "/positions" not in path:
+            return forward()
+        return (200, generate_padding()) if node in ("validator-0", "validator-1") else (502, {})
 
-    asked = Mock(side_effect=request)
-    hedging = Hedging(initial_count=2, waits_for_copies=True)
-    next(query_nodes("abcd", asked, time.monotonic() + 10, hedging))
-    assert asked.call_count == 2
-
-
-@pytest.mark.parametrize(("waits_for_copies", "copy_count"), [(True, 3), (False, 1)])
-def test_timeout_of_a_copy_grows_with_the_number_of_copies(waits_for_copies, copy_count):
-    stream = Mock(**{"read.return_value": b""})
-
-    def request(node):
-        thread_state.exchange.start_timer(100)
-        thread_state.exchange.read_stream(stream, 1)
-
-    hedging = Hedging(initial_count=3, waits_for_copies=waits_for_copies)
-    next(query_nodes("abc", request, time.monotonic() + 10, hedging))
-    assert stream.read.call_args.args[1] == pytest.approx(100 * copy_count, abs=20)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two nodes at one rate look like a slow link")
-def test_two_nodes_that_send_endless_responses_do_not_extend_the_deadline():
-    running = {"a": Exchange(), "b": Exchange()}
-    monitor = DownloadMonitor(now=0)
-    for now in (29, 30):
-        for exchange, started_at in zip(running.values(), (0, 28), strict=True):
-            exchange.start_timer(10)
-            exchange.byte_count = (now - started_at) * 20_000
-        monitor.take_redundant_nodes(running, now)
-    assert monitor.min_deadline <= 30
+    proxy.intercept = intercept
+    with (
+        ThreadPoolExecutor() as executor,
+        create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=2) as client,
+    ):
+        assert isinstance(executor.submit(client.get_account, with_positions=True).exception(8), UnavailableError)
 
 
 def test_rerun_of_withdraw_reads_results_before_it_has_looked_up_all_terms(devnet, create_client, proxy, tmp_path):

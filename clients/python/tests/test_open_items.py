@@ -1,91 +1,75 @@
 """Changes of the open items, and nodes that disagree on them."""
 
+import re
 from dataclasses import replace
 from decimal import Decimal
-from unittest.mock import patch
 
 import pytest
 
 from devnet import create_trade
-from hinterland import Chain, Client, OpenItem, UnavailableError
-from hinterland.chain import NodeSet
-from hinterland.connections import thread_state
-from hinterland.open_items import poll_changes
-from hinterland.reader import Reader
-from hinterland.transport import NodeError
-from test_vectors import GENESIS, SIGNER
+from hinterland import OpenItem, UnavailableError
 
 TRADE = create_trade()
 MISMATCH = OpenItem(TRADE.buyer, TRADE, replace(TRADE, price_per_mwh=Decimal(1)))
 
 
-def create_page(items, next_cursor=None):
+def create_page(page, items, next_cursor=None):
+    """Returns a node's `page` with other content."""
+
     def encode_item(item):
         refused_trade = item.refused_trade and item.refused_trade.to_json()
-        return {"submitter": item.submitter, "trade": item.trade.to_json(), "refused_trade": refused_trade}
+        derived = {"differing_fields": item.differing_fields, "action_required_by": item.action_required_by}
+        return {"submitter": item.submitter, "trade": item.trade.to_json(), "refused_trade": refused_trade} | derived
 
-    return {"open_items": list(map(encode_item, items)), "next_cursor": next_cursor}
+    return page | {"open_items": list(map(encode_item, items)), "next_cursor": next_cursor}
 
 
-def list_open_items(pages, **options):
-    """Each node always answers with its entry of `pages`. The nodes are asked in order."""
+@pytest.fixture
+def list_open_items(create_client, proxy):
+    def list_items(select_content, **options):
+        """`select_content(node)` returns the items and the `next_cursor` of each page, or `None` for a failure."""
 
-    def request_json(reader, node, *arguments, **query):
-        if thread_state.exchange.is_cancelled:
-            raise NodeError("cancelled")
-        return pages[node]
+        def intercept(node, path, forward):
+            if "open-items" not in path:
+                return forward()
+            content = select_content(node)
+            return (502, {}) if content is None else (200, create_page(forward()[1], *content))
 
-    chain = Chain(GENESIS)
-    chain.node_sets = [NodeSet({name: {"api_url": name} for name in pages})]
-    with (
-        patch.object(Reader, "_request_json", request_json),
-        patch.object(Reader, "synchronize_height"),
-        patch("random.sample", side_effect=lambda names, count: names),
-        Client(chain, SIGNER, **options) as client,
-    ):
-        return client.list_open_items(TRADE.buyer)
+        proxy.intercept = intercept
+        with create_client(TRADE.buyer, endpoints=proxy.endpoints, **options) as client:
+            return client.list_open_items()
+
+    return list_items
 
 
 @pytest.mark.parametrize(
-    ("expected", "faulty_page"),
+    ("expected", "faulty_content"),
     [
-        ([MISMATCH], create_page([])),
-        ([MISMATCH], create_page([replace(MISMATCH, refused_trade=None)])),
-        ([MISMATCH], create_page([replace(MISMATCH, refused_trade=TRADE)])),
-        ([MISMATCH], create_page([], "1-1")),
-        ([], create_page([MISMATCH])),
+        ([MISMATCH], ([], None)),
+        ([MISMATCH], ([replace(MISMATCH, refused_trade=None)], None)),
+        ([MISMATCH], ([replace(MISMATCH, refused_trade=TRADE)], None)),
+        ([MISMATCH], ([], "1-1")),
+        ([], ([MISMATCH], None)),
     ],
 )
-@pytest.mark.parametrize("faulty_count", [1, 2])
-def test_faulty_validators_cannot_hide_invent_alter_or_prolong_the_open_items(expected, faulty_page, faulty_count):
-    pages = [faulty_page] * faulty_count + [create_page(expected)] * (2 * faulty_count + 1)
-    assert list_open_items({f"validator-{index}": page for index, page in enumerate(pages)}) == expected
+def test_faulty_validator_cannot_hide_invent_alter_or_prolong_the_open_items(list_open_items, expected, faulty_content):
+    for faulty_node in (f"validator-{index}" for index in range(4)):
+        assert (
+            list_open_items(
+                lambda node, faulty_node=faulty_node: faulty_content if node == faulty_node else (expected, None)
+            )
+            == expected
+        )
 
 
-def test_producers_do_not_confirm_open_items():
-    pages = {f"validator-{index}": None for index in range(4)} | {
-        f"producer-{index}": create_page([]) for index in range(2)
-    }
+def test_producers_do_not_confirm_open_items(list_open_items):
     with pytest.raises(UnavailableError):
-        list_open_items(pages, read_timeout_s=1)
+        list_open_items(lambda node: ([], None) if node.startswith("producer") else None, read_timeout_s=0)
 
 
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the pages of a list are not from one height")
-def test_list_ends_while_a_counterparty_keeps_moving_confirmations_to_its_end():
-    pages = {f"validator-{index}": create_page([MISMATCH], "1-1") for index in range(4)}
-    assert list_open_items(pages, read_timeout_s=1) == [MISMATCH]
-
-
-def test_outage_does_not_prolong_the_pause_after_a_poll():
-    with patch("hinterland.open_items.time", **{"monotonic.return_value": 0}) as clock:
-        lists = iter([[], [MISMATCH]])
-
-        def list_slowly():
-            clock.monotonic.return_value += 15
-            return next(lists)
-
-        next(poll_changes(list_slowly))
-    clock.sleep.assert_called_once_with(2)
+def test_list_ends_while_a_counterparty_keeps_moving_confirmations_to_its_end(list_open_items):
+    assert list_open_items(lambda node: ([MISMATCH], "1-1"), read_timeout_s=1) == [MISMATCH]
 
 
 def test_watcher_does_not_return_to_the_state_of_validators_that_are_cut_off(create_client, proxy):
@@ -99,8 +83,8 @@ def test_watcher_does_not_return_to_the_state_of_validators_that_are_cut_off(cre
     assert next(watcher).status == "closed"
 
     def serve_old_items(node, path, forward):
-        is_old = "open-items" in path and int(path.rpartition("min_height=")[2]) < height
-        return (200, create_page([OpenItem(trade.buyer, trade)])) if is_old else forward()
+        is_old = "open-items" in path and int(re.search(r"min_height=(\d+)", path)[1]) < height
+        return (200, create_page(forward()[1], [OpenItem(trade.buyer, trade)])) if is_old else forward()
 
     proxy.intercept = serve_old_items
     buyer.submit([later_trade])

@@ -14,7 +14,7 @@ from test_vectors import GENESIS
 def test_client_follows_changes_of_zones_and_limits():
     first, second = (create_trade(zone="baltic", price_per_mwh=Decimal(20_000)) for _ in range(2))
     with start_devnet("--block-interval-ms", 200) as devnet, devnet.create_client("exchange") as client:
-        with pytest.raises(InvalidTradeError, match="unknown zone baltic") as error:
+        with pytest.raises(InvalidTradeError, match="zone baltic does not exist") as error:
             client.submit([create_trade(), first])
         assert error.value.index == 1
         devnet.apply_transaction("add-zone", "baltic")
@@ -68,7 +68,7 @@ def test_lookup_of_an_invalid_trade_id_fails_at_once(create_client):
         create_client("exchange", read_timeout_s=0).find_trade("utility-000", "utility-001", "")
 
 
-def test_single_attempt_suffices_for_answers_that_need_several_validators(create_client):
+def test_read_timeout_of_zero_suffices_for_answers_that_need_several_validators(create_client):
     client = create_client("utility-002", read_timeout_s=0)
     assert client.list_open_items() == []
     assert client.find_trade("utility-002", "utility-001", "absent").status == "unknown"

@@ -1,14 +1,12 @@
 """Complete lists of settled trades and of accounts, from a devnet whose nodes lie through a proxy."""
 
-import dataclasses
 from datetime import timedelta
 from decimal import Decimal
-from unittest.mock import patch
 
 import pytest
 
 from devnet import DELIVERY_START, create_trade, start_devnet
-from hinterland import AccessDeniedError, InvalidValueError, UnavailableError, settlements, verify_receipt
+from hinterland import AccessDeniedError, InvalidValueError, UnavailableError, verify_receipt
 
 DAY = DELIVERY_START.date()
 ARCHIVES = ("archive-0", "archive-1")
@@ -69,8 +67,8 @@ def test_lookup_finds_a_result_that_all_archives_deny(create_client, proxy, resu
     def deny_trades(node, path, forward):
         if path.startswith("/v1/trades/"):
             return 404, {"code": "unknown_trade", "message": "the trade is unknown"}
-        status, value = forward()
-        return status, value | {"blocks": []} if node in ARCHIVES and "blocks" in value else value
+        # No trade of utility-000 is delivered on the day before.
+        return forward(path.replace(str(DAY), str(DAY - timedelta(days=1))) if node in ARCHIVES else path)
 
     proxy.intercept = deny_trades
     client = create_client("utility-000", endpoints=proxy.endpoints)
@@ -82,12 +80,8 @@ def test_lookup_finds_a_result_that_all_archives_deny(create_client, proxy, resu
 @pytest.mark.parametrize(
     ("route", "alter", "expected"),
     [
-        ("/settlements", lambda page: page["blocks"].clear(), "number of settled trades"),
-        ("/settlements", lambda page: page["blocks"][0]["trades"].reverse(), "computed head"),
-        ("/settlements", lambda page: page["blocks"][0]["trades"][0].update(zone="zone-1"), "computed head"),
-        ("/settlements", lambda page: page["blocks"][0].update(height=1), "computed head"),
-        ("/settlements", lambda page: page.update(next_height=page["blocks"][0]["height"]), "more than the 4"),
-        ("/settlements", lambda page: page.update(next_height=1, blocks=[]), "no progress"),
+        ("/settlements", lambda page: page.replace(b"zone-0", b"zone-1", 1), "do not hash to the proven heads"),
+        ("/settlements", lambda page: page.replace(b"utility-001", b"utility-002"), "do not hash to the proven heads"),
         ("/heads", lambda response: response["proof"]["heads"].pop(0), "state_root"),
         ("/heads", lambda response: response["proof"]["coverage"].update(first_height=2), "state_root"),
     ],
@@ -95,26 +89,15 @@ def test_lookup_finds_a_result_that_all_archives_deny(create_client, proxy, resu
 def test_list_fails_if_every_node_lies(create_client, proxy, results, route, alter, expected):
     def falsify(node, path, forward):
         status, value = forward()
-        if route in path and status == 200:
-            alter(value)
-        return status, value
+        if route not in path or status != 200:
+            return status, value
+        altered = alter(value)
+        return status, altered if isinstance(value, bytes) else value
 
     proxy.intercept = falsify
     client = create_client("utility-000", endpoints=proxy.endpoints, read_timeout_s=0)
     with pytest.raises(UnavailableError, match=expected):
         client.list_settled_trades(DAY)
-
-
-def test_blocks_that_precede_the_heads_come_from_the_feed(create_client, results):
-    verify_heads = settlements.verify_heads
-
-    def drop_heads(*arguments):
-        coverage = {"first_height": results[2].height, "first_complete_day": DAY + timedelta(days=1)}
-        return dataclasses.replace(verify_heads(*arguments), heads={}, **coverage)
-
-    with patch.object(settlements, "verify_heads", drop_heads):
-        trades = create_client("auditor").list_settled_trades(DAY, "utility-000")
-    assert list_rows(trades.settlements) == list_rows(results[:2])
 
 
 def test_accounts_are_complete_and_sum_to_zero(devnet, create_client, proxy, results):
@@ -126,7 +109,7 @@ def test_accounts_are_complete_and_sum_to_zero(devnet, create_client, proxy, res
     assert listed.clearing_balance == Decimal(-100)
     for change, expected in [
         (lambda value: {"accounts": [row for row in value["accounts"] if row["participant"] != "exchange"]}, "root"),
-        (lambda value: {"clearing_balance": "0"}, "sum of the balances"),
+        (lambda value: {"clearing_balance": "0"}, "clearing_balance is 0.00000; expected -100"),
     ]:
 
         def falsify(node, path, forward, change=change):
@@ -138,3 +121,9 @@ def test_accounts_are_complete_and_sum_to_zero(devnet, create_client, proxy, res
             client.list_accounts()
     with pytest.raises(AccessDeniedError):
         create_client("utility-000").list_accounts()
+
+
+def test_list_fails_if_every_node_omits_the_trades(create_client, proxy, results):
+    proxy.intercept = lambda node, path, forward: forward(path.replace(str(DAY), str(DAY - timedelta(days=1))))
+    with pytest.raises(UnavailableError, match="omits 4 settled trades"):
+        create_client("utility-000", endpoints=proxy.endpoints, read_timeout_s=0).list_settled_trades(DAY)

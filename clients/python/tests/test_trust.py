@@ -8,8 +8,6 @@ import pytest
 
 from devnet import create_trade, run_command, start_devnet
 from hinterland import Chain, Client, ContradictionError, VerificationError, verify_receipt
-from hinterland.chain import TrustedBlock
-from hinterland.restores import BlockRef
 
 
 @pytest.fixture
@@ -78,12 +76,16 @@ def test_returning_member_refuses_a_fork_from_disk_images(network):
 
 
 def test_trusted_block_advances_from_genesis(devnet, tmp_path):
-    chain = Chain.load(devnet.directory / "genesis.json", tmp_path / "trust.json")
+    paths = devnet.directory / "genesis.json", tmp_path / "trust.json"
+    chain_id = devnet.load_chain().id.hex()
     # An import of a restore without backups leaves this block.
-    chain.trusted_block = TrustedBlock(0, BlockRef(0, 0, chain.id.hex()))
-    with Client(chain, devnet.load_signer("exchange")) as client:
+    block = {"epoch": 0, "height": 0, "slot": 0, "id": chain_id}
+    paths[1].write_text(
+        json.dumps({"format_version": 1, "chain_id": chain_id, "epoch_proofs": [], "latest_block": block})
+    )
+    with Client(Chain.load(*paths), devnet.load_signer("exchange")) as client:
         height = settle_trade(client, create_trade())["height"]
-    assert chain.trusted_block.ref.height >= height
+    assert Chain.load(*paths).trusted_block.ref.height >= height
 
 
 def test_client_warns_and_continues_if_it_cannot_write_the_file(devnet, tmp_path, caplog):

@@ -17,6 +17,16 @@ pub struct QueuedTrade<R> {
 }
 
 impl<R> QueuedTrade<R> {
+    /// `earlier` has the same identity, and other terms or another intent. A plain confirmation undoes
+    /// nothing, and a replacement does not undo the confirmation of its own terms.
+    pub(crate) fn supersedes_submission(&self, earlier: &Self) -> bool {
+        match self.intent.to_original() {
+            Intent::Withdraw => true,
+            Intent::Replace => self.trade != earlier.trade || earlier.intent == Intent::Withdraw,
+            _ => false,
+        }
+    }
+
     /// Estimates the memory of the entry, its index and its encoding in a batch.
     pub fn count_bytes(&self) -> usize {
         2 * (size_of::<Self>() + self.trade.trade_id.as_str().len())

@@ -48,6 +48,8 @@ struct Entry<R> {
     intent: Intent,
     /// Whether a later submission of the identity has other terms or another intent.
     is_corrected: bool,
+    /// Whether such a submission replaces or withdraws it, so that it is not sent again.
+    is_superseded: bool,
     /// Whether a node's feed has reported the other party's confirmation.
     has_reported_match: bool,
     /// Whether such a confirmation is known, and has not caused a retry yet.
@@ -106,6 +108,10 @@ pub struct Tracker<R> {
     checked_refusals: Vec<CheckedRefusals>,
     required_reads: RequiredReads<R>,
     quota: QuotaRetries,
+    /// Selects the submissions that a later replacement or withdrawal ends before their next batch.
+    /// The others execute first, because their recipients need a result of the ledger.
+    pub may_supersede: fn(&R) -> bool,
+    superseded: Vec<QueuedTrade<R>>,
 }
 
 impl<R> Tracker<R> {
@@ -125,6 +131,8 @@ impl<R> Tracker<R> {
             checked_refusals: Vec::new(),
             required_reads: RequiredReads::default(),
             quota: QuotaRetries::new(quota_timeout, block_interval),
+            may_supersede: |_| false,
+            superseded: Vec::new(),
         }
     }
 
@@ -140,6 +148,7 @@ impl<R> Tracker<R> {
             state: State::Unexecuted,
             has_repeated_mismatch: false,
             is_corrected: false,
+            is_superseded: false,
             has_reported_match: false,
             has_unused_match: false,
         };
@@ -167,7 +176,10 @@ impl<R> Tracker<R> {
         while keys.len() < max_count
             && let Some(&key) = self.repetitions.values().next().or(self.unsigned.front())
         {
-            if let Some(entry) = self.entries.get_mut(key) {
+            if self.is_superseded(key) {
+                let queued = self.remove_entry(key);
+                self.superseded.push(queued);
+            } else if let Some(entry) = self.entries.get_mut(key) {
                 let queued = &entry.queued;
                 byte_count += borsh::object_length(&queued.trade).expect("a trade is small");
                 if byte_count > MAX_BATCH_BYTES
@@ -191,6 +203,15 @@ impl<R> Tracker<R> {
         if let Some(entry) = self.entries.get(key) {
             self.repetitions.insert((entry.intent, entry.sequence), key);
         }
+    }
+
+    pub fn is_superseded(&self, key: EntryKey) -> bool {
+        self.entries.get(key).is_some_and(|entry| entry.is_superseded)
+    }
+
+    /// Returns the submissions that have ended without a result, and that no batch can execute.
+    pub fn take_superseded(&mut self) -> Vec<QueuedTrade<R>> {
+        std::mem::take(&mut self.superseded)
     }
 
     pub fn take_required_reads(&mut self) -> RequiredReads<R> {
@@ -429,7 +450,13 @@ impl<R> Tracker<R> {
         let must_wait = corrected.iter().any(|&key| self.entries[key].state == State::Unexecuted);
         let needs_time = entry.queued.intent.is_correction()
             && (!self.has_second_block || self.is_synchronizing);
-        corrected.into_iter().for_each(|key| self.mark_corrected(key));
+        for earlier_key in corrected {
+            let [later, earlier] = [key, earlier_key].map(|key| &self.entries[key].queued);
+            let is_superseded =
+                (self.may_supersede)(&earlier.recipient) && later.supersedes_submission(earlier);
+            self.entries[earlier_key].is_superseded |= is_superseded;
+            self.mark_corrected(earlier_key);
+        }
         if must_wait || needs_time { self.deferred.push(key) } else { self.unsigned.push_back(key) }
     }
 

@@ -62,7 +62,7 @@ impl Client {
         options: ClientOptions,
     ) -> Result<Self, ConfigError> {
         let credentials = Credentials::Key { name, key: key.clone() };
-        Self::start_tasks(ChainReader::new(chain, credentials, &options)?, name, key, &options)
+        Self::from_reader(ChainReader::new(chain, credentials, &options)?, name, key, &options)
     }
 
     /// Like [`Client::new`], but first reads the current directory, so it also accepts a
@@ -75,10 +75,11 @@ impl Client {
     ) -> Result<Self, ConfigError> {
         let credentials = Credentials::Key { name, key: key.clone() };
         let reader = ChainReader::connect(chain, credentials, &options).await?;
-        Self::start_tasks(reader, name, key, &options)
+        Self::from_reader(reader, name, key, &options)
     }
 
-    fn start_tasks(
+    /// Starts the background tasks of a client that shares `reader`, whose credentials are `name` and `key`.
+    pub fn from_reader(
         reader: ChainReader,
         name: Name,
         key: SigningKey,
@@ -198,7 +199,8 @@ impl Client {
 
     /// Returns a submitter whose resolutions go to `sender` in groups. Clients may share a channel.
     pub fn create_bulk_submitter(&self, sender: mpsc::UnboundedSender<Updates>) -> BulkSubmitter {
-        BulkSubmitter { client: self.clone(), sender: Arc::new(sender), intent: Intent::Confirm }
+        let (client, sender) = (self.clone(), Arc::new(sender));
+        BulkSubmitter { client, sender, intent: Intent::Confirm, may_supersede: false }
     }
 
     /// Reads as this participant, at or above the highest height that this client has verified.
@@ -229,6 +231,7 @@ pub struct BulkSubmitter {
     client: Client,
     sender: UpdateSender,
     intent: Intent,
+    may_supersede: bool,
 }
 
 impl BulkSubmitter {
@@ -237,9 +240,16 @@ impl BulkSubmitter {
         Self { intent, ..self }
     }
 
+    /// Returns a submitter whose trades are not sent, or sent again, once a later submission of this
+    /// client replaces or withdraws them. Unless an earlier copy executes, such a trade is in `superseded_tags`.
+    pub fn with_superseding(self) -> Self {
+        Self { may_supersede: true, ..self }
+    }
+
     /// Checks and queues `trade` without blocking. Any thread may call it.
     pub fn submit(&self, trade: Trade, tag: u64) -> Result<(), SubmitError> {
-        let recipient = Recipient::Bulk { sender: self.sender.clone(), tag };
+        let recipient =
+            Recipient::Bulk { sender: self.sender.clone(), tag, may_supersede: self.may_supersede };
         self.client.queue_trade(QueuedTrade { trade, intent: self.intent, recipient })
     }
 }

@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use hinterland_process_local::ProcessLocal;
 use hinterland_resolver::{connect_any, describe_lookup_failures, resolve_address};
 use hyper::Uri;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
@@ -26,19 +27,19 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Why the latest attempt has no tunnel. `None` once a tunnel has been opened after it.
-static PROXY_FAILURE: Mutex<Option<String>> = Mutex::new(None);
+static PROXY_FAILURE: ProcessLocal<Mutex<Option<String>>> = ProcessLocal::new(Mutex::default);
 
 pub(crate) type ConnectError = Box<dyn Error + Send + Sync>;
 
 /// Describes the failures of DNS and of the proxy in this process. A request reports only a timeout
 /// if either does not answer.
 pub fn list_connection_failures() -> Vec<String> {
-    let proxy_failure = PROXY_FAILURE.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    let proxy_failure = PROXY_FAILURE.get().lock().unwrap_or_else(PoisonError::into_inner).clone();
     describe_lookup_failures().into_iter().chain(proxy_failure).collect()
 }
 
 fn record_proxy_failure(failure: Option<String>) {
-    *PROXY_FAILURE.lock().unwrap_or_else(PoisonError::into_inner) = failure;
+    *PROXY_FAILURE.get().lock().unwrap_or_else(PoisonError::into_inner) = failure;
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -17,8 +17,10 @@ pub(crate) type Duplicate = tracker::Duplicate<Recipient>;
 pub struct Updates {
     /// When verification of the answer finished.
     pub verified_at: Instant,
-    /// Each tag appears here exactly once per submission.
+    /// Each submission's tag appears exactly once, here or in `superseded_tags`.
     pub resolutions: Vec<(u64, Resolution)>,
+    /// Empty without [`crate::BulkSubmitter::with_superseding`].
+    pub superseded_tags: Vec<u64>,
     /// The tags whose confirmations have executed and await the other party's.
     pub pending_tags: Vec<u64>,
     /// The tags that got `quota_exceeded` and wait for a retry. A tag appears once per refusal.
@@ -33,7 +35,13 @@ pub(crate) type UpdateSender = Arc<mpsc::UnboundedSender<Updates>>;
 
 pub(crate) enum Recipient {
     Future { resolution: oneshot::Sender<Resolution>, pending: Option<oneshot::Sender<()>> },
-    Bulk { sender: UpdateSender, tag: u64 },
+    Bulk { sender: UpdateSender, tag: u64, may_supersede: bool },
+}
+
+impl Recipient {
+    pub fn may_supersede(&self) -> bool {
+        matches!(self, Self::Bulk { may_supersede: true, .. })
+    }
 }
 
 /// Collects what one verified answer reveals.
@@ -67,6 +75,13 @@ impl Delivery {
         }
     }
 
+    pub fn add_superseded(&mut self, queued: QueuedTrade) {
+        self.released_bytes += queued.count_bytes();
+        if let Recipient::Bulk { sender, tag, .. } = queued.recipient {
+            self.get_group(&sender).superseded_tags.push(tag);
+        }
+    }
+
     fn get_group(&mut self, sender: &UpdateSender) -> &mut Updates {
         let index = self.groups.iter().rposition(|(other, _)| Arc::ptr_eq(other, sender));
         let index = index.unwrap_or_else(|| {
@@ -75,6 +90,7 @@ impl Delivery {
             let updates = Updates {
                 verified_at,
                 resolutions: vec![],
+                superseded_tags: vec![],
                 pending_tags: vec![],
                 over_quota_tags: vec![],
                 batches,
@@ -95,7 +111,7 @@ impl UpdateSink<Recipient> for Delivery {
         self.released_bytes += queued.count_bytes();
         match queued.recipient {
             Recipient::Future { resolution: sender, .. } => self.futures.push((sender, resolution)),
-            Recipient::Bulk { sender, tag } => {
+            Recipient::Bulk { sender, tag, .. } => {
                 self.get_group(&sender).resolutions.push((tag, resolution));
             }
         }
@@ -109,7 +125,7 @@ impl UpdateSink<Recipient> for Delivery {
     }
 
     fn add_over_quota(&mut self, recipient: &Recipient) {
-        if let Recipient::Bulk { sender, tag } = recipient {
+        if let Recipient::Bulk { sender, tag, .. } = recipient {
             self.get_group(sender).over_quota_tags.push(*tag);
         }
     }
@@ -119,7 +135,7 @@ impl UpdateSink<Recipient> for Delivery {
             Recipient::Future { pending, .. } => {
                 pending.take().map(|sender| sender.send(()));
             }
-            Recipient::Bulk { sender, tag } => self.get_group(sender).pending_tags.push(*tag),
+            Recipient::Bulk { sender, tag, .. } => self.get_group(sender).pending_tags.push(*tag),
         }
     }
 }

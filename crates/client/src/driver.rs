@@ -38,6 +38,7 @@ pub(crate) async fn run_driver(
     is_ready: watch::Sender<bool>,
     mut quota_stops: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
 ) {
+    dispatcher.tracker.may_supersede = Recipient::may_supersede;
     let originals = OriginalFetcher::new(reader.clone(), participant, inbox.clone());
     let (block_sender, mut blocks) = mpsc::channel(1);
     let mut tasks = JoinSet::new();
@@ -104,6 +105,12 @@ pub(crate) async fn run_driver(
         dispatcher.poll_requests(now, |request| {
             requests.spawn(send_request(reader.clone(), token.clone(), request));
         });
+        let superseded = dispatcher.tracker.take_superseded();
+        if !superseded.is_empty() {
+            let mut delivery = Delivery::new(now.instant);
+            superseded.into_iter().for_each(|queued| delivery.add_superseded(queued));
+            delivery.send_updates(&inbox.queued_bytes);
+        }
         inbox.set_wake_threshold(dispatcher.get_wake_threshold());
 
         let deadline = dispatcher.get_deadline(now);

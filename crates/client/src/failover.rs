@@ -56,6 +56,7 @@ pub(crate) async fn query_nodes<T, F: Future<Output = Result<T, NodeError>>>(
         let hedge_at = transfers.get_deadline().min(Instant::now() + HEDGE_DELAY);
         start_count = match timeout_at(hedge_at, requests.next()).await {
             Ok(Some(Ok((node, Err(error))))) => {
+                tracing::debug!(%node, %error, "a read failed");
                 transfers.record_failure(node);
                 if error.is_pruned() {
                     unasked.make_contiguous().sort_by_key(|node| node.role != Role::Archive);

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use hinterland_api_types::{BINARY_MEDIA_TYPE, CursorMismatch, ErrorCode, ErrorResponse};
 use hinterland_client_core::limits::{JsonResponse, MAX_SMALL_BODY_BYTES};
 use hinterland_trust::Contradiction;
-use hinterland_types::{EpochRegistry, Height, NodeId, ProofError, Role, Token, Trade};
+use hinterland_types::{Confirmation, EpochRegistry, Height, NodeId, ProofError, Role, Token};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONNECTION, CONTENT_TYPE};
@@ -51,7 +51,7 @@ pub(crate) enum NodeError {
     Contradiction(#[from] Contradiction),
     /// With the terms, if the validators must agree on them.
     #[error("the trade is pending")]
-    Pending(Option<Box<Trade>>),
+    Pending(Option<Box<Confirmation>>),
     #[error("the identity has neither a pending confirmation nor a retained result")]
     NoCurrentTrade,
     #[error(

@@ -6,13 +6,15 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use hinterland_process_local::ProcessLocal;
 use hinterland_trust::{Contradiction, TrustError, TrustFile, TrustState, TrustedBlock};
 use hinterland_types::{BlockId, Chain};
 
 /// A process that is killed loses the blocks of at most this interval.
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
-static STORES: Mutex<BTreeMap<PathBuf, Weak<TrustStore>>> = Mutex::new(BTreeMap::new());
+static STORES: ProcessLocal<Mutex<BTreeMap<PathBuf, Weak<TrustStore>>>> =
+    ProcessLocal::new(Mutex::default);
 static WARNING_HANDLER: OnceLock<fn(&TrustError)> = OnceLock::new();
 
 /// Passes a failure to update a trust file to `handler` instead of `tracing`. The first call wins.
@@ -22,7 +24,7 @@ pub fn set_trust_warning_handler(handler: fn(&TrustError)) {
 
 /// Writes every trust file now. Dropping the last reader of a chain does that too.
 pub fn flush_trust_files() {
-    let stores = Vec::from_iter(lock(&STORES).values().filter_map(Weak::upgrade));
+    let stores = Vec::from_iter(lock(STORES.get()).values().filter_map(Weak::upgrade));
     stores.iter().for_each(|store| store.shared.write_file());
 }
 
@@ -58,7 +60,7 @@ impl TrustStore {
     /// Returns the store of the trust file of `chain`, or a private one if it has none.
     pub fn open(chain: &Arc<Chain>) -> Result<Arc<Self>, TrustError> {
         let Some(path) = chain.trust_file() else { return Ok(Self::new(chain, None)) };
-        let mut stores = lock(&STORES);
+        let mut stores = lock(STORES.get());
         stores.retain(|_, store| store.strong_count() > 0);
         let store = stores.get(path).and_then(Weak::upgrade);
         let store = store.filter(|store| store.get_chain().id() == chain.id());

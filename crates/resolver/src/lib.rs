@@ -5,12 +5,14 @@ mod connect;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
+
+use hinterland_process_local::ProcessLocal;
 
 use crate::cache::NameCache;
 pub use crate::connect::connect_any;
 
-static NAME_CACHE: LazyLock<Arc<NameCache>> = LazyLock::new(|| {
+static NAME_CACHE: ProcessLocal<Arc<NameCache>> = ProcessLocal::new(|| {
     NameCache::new(|name| Ok((name, 0).to_socket_addrs()?.map(|address| address.ip()).collect()))
 });
 
@@ -26,11 +28,11 @@ pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     let (host, port) = parts.ok_or_else(|| {
         io::Error::new(io::ErrorKind::InvalidInput, format!("{address} is not HOST:PORT"))
     })?;
-    let ips = NAME_CACHE.resolve_name(host).await?;
+    let ips = NAME_CACHE.get().resolve_name(host).await?;
     Ok(ips.into_iter().map(|ip: IpAddr| SocketAddr::new(ip, port)).collect())
 }
 
 /// Describes the names of this process that have no address because their lookups fail or are slow.
 pub fn describe_lookup_failures() -> Option<String> {
-    NAME_CACHE.describe_failures()
+    NAME_CACHE.get().describe_failures()
 }

@@ -175,8 +175,7 @@ impl TrustFile {
         self.acquire_lock().map(drop)
     }
 
-    /// The lock lasts until the returned file is closed.
-    fn acquire_lock(&self) -> Result<File, TrustError> {
+    fn acquire_lock(&self) -> Result<FileLock, TrustError> {
         let acquire = || {
             let lock = File::options()
                 .create(true)
@@ -185,7 +184,7 @@ impl TrustFile {
             let deadline = Instant::now() + LOCK_TIMEOUT;
             loop {
                 match lock.try_lock() {
-                    Ok(()) => return Ok(lock),
+                    Ok(()) => return Ok(FileLock(lock)),
                     Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                         std::thread::sleep(LOCK_RETRY_DELAY)
                     }
@@ -202,6 +201,15 @@ impl TrustFile {
 
     fn create_error(&self, contradiction: Contradiction) -> TrustError {
         TrustError::Contradiction { path: self.path.clone(), contradiction }
+    }
+}
+
+struct FileLock(File);
+
+impl Drop for FileLock {
+    /// A forked child shares the descriptor, so closing it may not release the lock.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
     }
 }
 

@@ -1,10 +1,11 @@
 """Client and receipt verifier for the Hinterland settlement ledger. It trusts the genesis file and no node."""
 
 from hinterland.accounts import Account, AccountList, Position
+from hinterland.async_client import AsyncClient
 from hinterland.books import Book, Cancellation, Obligation
 from hinterland.chain import Chain
 from hinterland.client import Client
-from hinterland.day_heads import Settlement
+from hinterland.day_heads import SettledTrades, Settlement
 from hinterland.errors import (
     AccessDeniedError,
     ContradictionError,
@@ -17,17 +18,17 @@ from hinterland.errors import (
     VerificationError,
 )
 from hinterland.open_items import OpenItem, OpenItemChange
-from hinterland.reader import TradeStatus
-from hinterland.results import Confirmation, FeedBlock, FinalResult, verify_receipt
-from hinterland.settlements import SettledTrades
+from hinterland.results import Confirmation, FeedBlock, FinalResult, TradeStatus, verify_receipt
 from hinterland.signing import Signer
-from hinterland.submission import Resolution, Submission
+from hinterland.submission import AsyncSubmission, Resolution, Submission
 from hinterland.trade import Trade
 
 __all__ = [
     "AccessDeniedError",
     "Account",
     "AccountList",
+    "AsyncClient",
+    "AsyncSubmission",
     "Book",
     "Cancellation",
     "Chain",

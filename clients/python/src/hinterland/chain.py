@@ -1,5 +1,6 @@
 """The genesis file, the node set of each epoch, and finality proofs."""
 
+import copy
 import json
 from dataclasses import dataclass
 from functools import lru_cache
@@ -80,8 +81,6 @@ class NodeSet:
 class FinalBlock:
     header: Json
     id: str
-    proof_text: str
-    """The finality proof as JSON text."""
 
 
 @dataclass(frozen=True)
@@ -140,6 +139,7 @@ class Chain:
         except ValueError as error:
             raise VerificationError(f"invalid genesis file: {error}") from error
         require_equal("format_version", genesis["format_version"], 1)
+        self.genesis: Json = copy.deepcopy(genesis)
         self.zones: list[str] = genesis["zones"]
         self.parameters: dict[str, Json] = genesis["parameters"]
         nodes = {f"{role}-{index}": node for role in formats.ROLES for index, node in enumerate(genesis[f"{role}s"])}
@@ -149,6 +149,18 @@ class Chain:
         self.trust_file: Path | None = None
         self.trusted_block: TrustedBlock | None = None
         self._starts = [_EpochStart(0, BlockRef(0, 0, self.id.hex()))]
+        self._create_caches()
+
+    def __getstate__(self) -> dict[str, object]:
+        local_names = ("_epoch_lock", "_verify_finality_cached", "_add_epoch_proof_cached")
+        with self._epoch_lock:
+            return {name: copy.copy(value) for name, value in vars(self).items() if name not in local_names}
+
+    def __setstate__(self, state: dict[str, object]) -> None:
+        vars(self).update(state)
+        self._create_caches()
+
+    def _create_caches(self) -> None:
         self._epoch_lock = Lock()
         # The receipts of a block share their proofs. The key is the JSON text, because `1 == 1.0 == True`.
         self._verify_finality_cached = lru_cache(maxsize=1024)(self._verify_finality_text)
@@ -162,10 +174,10 @@ class Chain:
         except (ValueError, RecursionError) as error:
             raise VerificationError(f"{genesis_file}: {error}") from error
         chain.trust_file = Path(trust_file).absolute() if trust_file else find_trust_file(Path(genesis_file), chain.id)
-        chain.trusted_block = chain.merge_trust_file()
+        chain.trusted_block = chain._read_trust_file()
         return chain
 
-    def merge_trust_file(self) -> TrustedBlock | None:
+    def _read_trust_file(self) -> TrustedBlock | None:
         """Adds the epochs of the trust file, and returns its block unless that contradicts this chain."""
         if self.trust_file is None:
             return None
@@ -212,10 +224,6 @@ class Chain:
         interval_ms: int = self.parameters["block_interval_ms"]
         return (self._genesis_time_ms + slot * interval_ms) / 1000
 
-    def get_start_height(self) -> int:
-        """Returns the height of the block after which the latest known epoch starts."""
-        return self._starts[-1].block.height
-
     def verify_finality(self, proof: Json) -> FinalBlock:
         block = self._verify_finality_cached(json.dumps(proof))
         header = block.header
@@ -258,7 +266,7 @@ class Chain:
         for child, parent in pairwise(headers):
             require_equal("a parent header's block_id", compute_block_id(parent), child["parent_id"])
         self._verify_quorum(epoch, "hinterland/vote", formats.encode_vote_data(data), proof["certificate"]["votes"])
-        return FinalBlock(headers[-1], compute_block_id(headers[-1]), proof_text)
+        return FinalBlock(headers[-1], compute_block_id(headers[-1]))
 
     def _add_epoch_proof_text(self, proof_text: str) -> tuple[int, int]:
         proof = require_type(json.loads(proof_text), dict)

@@ -24,6 +24,14 @@ class Settlement:
     timestamp_ms: int
 
 
+@dataclass(frozen=True)
+class SettledTrades:
+    height: int
+    """The final block up to which `settlements` is complete."""
+    settlements: list[Settlement]
+    """In order of execution."""
+
+
 @dataclass(frozen=True, slots=True)
 class DayHead:
     head: bytes

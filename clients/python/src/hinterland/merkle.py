@@ -47,7 +47,6 @@ class PartialTree:
         if min(level) < 0 or max(level) >= leaf_count:
             raise VerificationError(f"leaf indexes {min(level)} to {max(level)} exceed leaf_count {leaf_count}")
         unused_siblings = list(siblings)[::-1]
-        self._levels: list[dict[int, bytes]] = []
         width = leaf_count
         while width > 1:
             parents: dict[int, bytes] = {}
@@ -59,15 +58,10 @@ class PartialTree:
                     continue
                 if index ^ 1 not in level:
                     if not unused_siblings:
-                        raise VerificationError(f"the proof lacks a sibling on level {len(self._levels)}")
+                        raise VerificationError(f"the proof lacks a sibling on the level of {width} nodes")
                     level[index ^ 1] = unused_siblings.pop()
                 parents[index >> 1] = hash_node(level[index & ~1], level[index | 1])
-            self._levels.append(level)
             width = (width + 1) // 2
             level = parents
         require_equal("the number of unused siblings", len(unused_siblings), 0)
         self.root = level[0]
-
-    def get_path(self, leaf_index: int) -> list[bytes]:
-        siblings = (level.get((leaf_index >> depth) ^ 1) for depth, level in enumerate(self._levels))
-        return [sibling for sibling in siblings if sibling is not None]

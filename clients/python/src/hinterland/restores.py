@@ -37,11 +37,6 @@ class Restore:
         ancestors = tuple(BlockRef(**ancestor) for ancestor in value["ancestors"])
         return cls(value["next_epoch"], BlockRef(**value["start_block"]), ancestors, value["common_height"])
 
-    def keeps_position(self, height: int, block_id: str | None) -> bool:
-        """Returns whether the block at `height` of a branch from before the restore is known to remain."""
-        blocks = (*self.ancestors, self.start_block)
-        return height <= self.common_height or any((it.height, it.id) == (height, block_id) for it in blocks)
-
     def abandons_block(self, block: BlockRef) -> bool:
         return self.start_block.excludes_block(block) or any(
             it.excludes_block(block) if block.height <= it.height else block.excludes_block(it) for it in self.ancestors

@@ -1,11 +1,11 @@
 """Verification of proven results, feed blocks and receipts."""
 
 import json
-from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import Protocol, Self
 
 from hinterland import formats
-from hinterland.chain import Chain, FinalBlock, compute_block_id
+from hinterland.chain import Chain
 from hinterland.encoding import (
     FAR_QUARTER_HOUR,
     Json,
@@ -21,8 +21,6 @@ from hinterland.encoding import (
 from hinterland.errors import ContradictionError, VerificationError, require_equal
 from hinterland.merkle import PartialTree, hash_keyed, hash_leaf
 from hinterland.trade import Trade, parse_far_trade
-
-TradeParser = Callable[[Json], Trade]
 
 _RECEIPT_VERSION = 1
 
@@ -40,30 +38,21 @@ class ResultLeaf:
         return hash_keyed(1, self.salt + self.trade.compute_digest() + outcome + encode_name(self.submitter))
 
 
-def _parse_result_trade(result: Json, parse_trade: TradeParser) -> Trade:
+def _parse_result_trade(result: Json) -> Trade:
     if result["outcome"] not in formats.FINAL_OUTCOMES and FAR_QUARTER_HOUR.match(result["trade"]["delivery_start"]):
         return parse_far_trade(result["trade"])
-    return parse_trade(result["trade"])
+    return Trade.from_json(result["trade"])
 
 
-def _load_canonical_proof(text: str) -> Json:
-    """Omits null fields, which a node can add without changing a hash, and which `hinterland verify` refuses."""
-    return json.loads(text, object_pairs_hook=lambda pairs: {name: value for name, value in pairs if value is not None})
+def _omit_null_fields(pairs: list[tuple[str, Json]]) -> dict[str, Json]:
+    return {name: value for name, value in pairs if value is not None}
 
 
 class ProvenResults:
     """A verified `ProvenResults` object. The constructor raises `ValueError` unless the proofs are valid."""
 
-    def __init__(
-        self, chain: Chain, value: Json, parse_trade: TradeParser = Trade.from_json, final_id: str | None = None
-    ) -> None:
-        """A block that is known to have `final_id` needs its certificate only for the receipts of its results."""
-        self.chain = chain
-        if final_id and not value["results"]:
-            self.block = FinalBlock(value["finality_proof"]["headers"][-1], final_id, "")
-            require_equal("block_id", compute_block_id(self.block.header), final_id)
-        else:
-            self.block = chain.verify_finality(value["finality_proof"])
+    def __init__(self, chain: Chain, value: Json) -> None:
+        self.block = chain.verify_finality(value["finality_proof"])
         self.header = self.block.header
         self.leaves = [
             ResultLeaf(
@@ -71,7 +60,7 @@ class ProvenResults:
                 formats.encode_salt(result["salt"]),
                 result["submitter"],
                 result["outcome"],
-                _parse_result_trade(result, parse_trade),
+                _parse_result_trade(result),
             )
             for result in value["results"]
         ]
@@ -82,15 +71,8 @@ class ProvenResults:
             self.summary = proven_summary["summary"]
             digest = hash_leaf(2, formats.encode_salt(proven_summary["salt"]) + formats.encode_summary(self.summary))
             digests.append((require_type(proven_summary["leaf_index"], int), digest))
-        self.tree = PartialTree(self.header["leaf_count"], digests, map(formats.encode_hash, value["siblings"]))
-        require_equal("the computed results_root", self.tree.root.hex(), self.header["results_root"])
-
-    def list_final_results(self) -> list["FinalResult"]:
-        return [
-            FinalResult(leaf.trade, leaf.outcome, leaf.submitter, self.header["height"], leaf, self)
-            for leaf in self.leaves
-            if leaf.outcome in formats.FINAL_OUTCOMES
-        ]
+        tree = PartialTree(self.header["leaf_count"], digests, map(formats.encode_hash, value["siblings"]))
+        require_equal("the computed results_root", tree.root.hex(), self.header["results_root"])
 
     def verify_completeness(self, participant: str, height: int) -> None:
         """Checks that these are all the results of `participant` in the block at `height`."""
@@ -103,6 +85,18 @@ class ProvenResults:
                 raise VerificationError(f"the result at leaf_index {leaf.leaf_index} is not for {participant}")
 
 
+class _ReceiptSource(Protocol):
+    def format_receipt(self) -> str: ...
+
+
+@dataclass(frozen=True, slots=True)
+class _StoredReceipt:
+    text: str
+
+    def format_receipt(self) -> str:
+        return self.text
+
+
 @dataclass(frozen=True, slots=True)
 class FinalResult:
     """A proven, permanent result."""
@@ -112,31 +106,18 @@ class FinalResult:
     """`settled`, `credit_rejected`, `expired` or `withdrawn`."""
     submitter: str
     height: int
-    _leaf: ResultLeaf = field(repr=False)
-    _proof: ProvenResults = field(repr=False, compare=False)
+    leaf_index: int
+    _source: _ReceiptSource = field(repr=False, compare=False)
 
-    @property
-    def leaf_index(self) -> int:
-        return self._leaf.leaf_index
+    def __reduce__(self) -> tuple[type[Self], tuple[object, ...]]:
+        """A copy has its own receipt, and shares no proof with the other results of its block."""
+        source = _StoredReceipt(self._source.format_receipt())
+        return type(self), (self.trade, self.outcome, self.submitter, self.height, self.leaf_index, source)
 
     def create_receipt(self) -> dict[str, Json]:
         """Returns the receipt as a JSON object, which `verify_receipt` and `hinterland verify` accept."""
-        proof = self._proof
-        receipt = {
-            "format_version": _RECEIPT_VERSION,
-            "chain_id": proof.chain.id.hex(),
-            "trade": self.trade.to_json(),
-            "result": self.outcome,
-            "submitter": self.submitter,
-            "height": self.height,
-            "block_id": proof.block.id,
-            "leaf_index": self.leaf_index,
-            "salt": self._leaf.salt.hex(),
-            "merkle_path": [sibling.hex() for sibling in proof.tree.get_path(self.leaf_index)],
-            "finality_proof": _load_canonical_proof(proof.block.proof_text),
-        }
-        if proof_count := proof.chain.find_epoch_index(proof.header["epoch"]):
-            receipt["epoch_proofs"] = list(map(_load_canonical_proof, proof.chain.epoch_proof_texts[:proof_count]))
+        # A node can add null fields without changing a hash, and `hinterland verify` refuses them.
+        receipt: dict[str, Json] = json.loads(self._source.format_receipt(), object_pairs_hook=_omit_null_fields)
         return receipt
 
 
@@ -146,6 +127,24 @@ class Confirmation:
 
     submitter: str
     trade: Trade
+
+
+@dataclass(frozen=True)
+class TradeStatus:
+    status: str
+    """A final outcome, `pending` or `unknown`. A lookup with a day gives `settled` or `not_settled`.
+
+    A settled trade that the operators have reversed is `cancelled`, with the original `result`.
+    """
+    result: FinalResult | None = None
+    pending: Confirmation | None = None
+    height: int | None = None
+    """The final block up to which `not_settled` holds."""
+
+    @property
+    def is_proven(self) -> bool:
+        """`pending` and `unknown` rest on the word of the nodes that were asked."""
+        return self.status not in ("pending", "unknown")
 
 
 @dataclass(frozen=True)
@@ -211,4 +210,6 @@ def verify_receipt(chain: Chain, receipt: Json) -> FinalResult:
         require_equal("block_id", receipt["block_id"], proof.block.id)
     except (ValueError, ContradictionError) as error:
         raise VerificationError(f"invalid receipt: {error}") from error
-    return proof.list_final_results()[0]
+    [leaf] = proof.leaves
+    source = _StoredReceipt(json.dumps(receipt))
+    return FinalResult(leaf.trade, leaf.outcome, leaf.submitter, receipt["height"], leaf.leaf_index, source)

@@ -31,6 +31,9 @@ class Intent(Enum):
     WITHDRAW = b"\x02"
 
 
+_REPETITION_TAGS = {Intent.REPLACE: b"\x03", Intent.CONFIRM: b"\x04"}
+
+
 @dataclass(frozen=True)
 class PackedTrades:
     """The trades of one batch, and their encoding as `list<PackedTrade>` followed by the intent."""
@@ -49,8 +52,10 @@ class SignedBatch:
 def pack_trades(
     trades: Iterable[Trade], intent: Intent = Intent.CONFIRM, first_expiry_slot: int | None = None
 ) -> Iterator[PackedTrades]:
-    """Splits `trades`, in order, at the limits of a batch. With `first_expiry_slot`, it is a `repeat_replace`."""
-    suffix = intent.value if first_expiry_slot is None else b"\x03" + first_expiry_slot.to_bytes(8, "little")
+    """Splits `trades`, in order, at the limits of a batch. With `first_expiry_slot`, it repeats `intent`."""
+    suffix = intent.value
+    if first_expiry_slot is not None and intent in _REPETITION_TAGS:
+        suffix = _REPETITION_TAGS[intent] + encode_u64(first_expiry_slot)
     batch: list[Trade] = []
     name_refs: dict[str, bytes] = {}
     encoding = bytearray()
@@ -79,6 +84,13 @@ class Signer:
         except (ValueError, TypeError):
             raise InvalidValueError(f"the seed of signer {name} is not a string of 32 bytes") from None
         self.public_key = self._key.public_key().public_bytes_raw()
+
+    def __reduce__(self) -> tuple[type[Self], tuple[str, bytes]]:
+        """The pickle contains the secret key."""
+        return type(self), (self.name, self.export_seed())
+
+    def export_seed(self) -> bytes:
+        return self._key.private_bytes_raw()
 
     @classmethod
     def load(cls, name: str, key_file: str | PathLike[str]) -> Self:

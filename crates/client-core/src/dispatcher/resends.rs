@@ -146,6 +146,11 @@ impl<R> Dispatcher<R> {
         while let Some(&sequence) = self.send_queue.range(next_sequence..).next() {
             next_sequence = sequence + 1;
             let batch = self.batches.get_mut(&sequence).expect("a queued batch exists");
+            // Its other trades are signed again after its expiry, unless an earlier copy executes.
+            if batch.keys.iter().any(|&key| self.tracker.is_superseded(key)) {
+                self.send_queue.remove(&sequence);
+                continue;
+            }
             if batch.sendable_at > now.instant {
                 match batch.recipients.is_empty() {
                     true => return false,

@@ -12,6 +12,15 @@ use super::{ChainReader, Verified, check_min_height};
 use crate::ReadError;
 use crate::transport::NodeError;
 
+/// One participant's book in one block.
+#[derive(Debug, Clone)]
+pub struct ParticipantBook {
+    pub headroom: Headroom,
+    pub terms: ClearingTerms,
+    /// Ordered by cycle.
+    pub obligations: Vec<ObligationReport>,
+}
+
 /// All books and cycles of one block.
 #[derive(Debug, Clone)]
 pub struct HouseBooks {
@@ -44,10 +53,38 @@ pub struct CycleReport {
 }
 
 impl ChainReader {
+    /// Needs the credentials of the participant, or of an operator or auditor. An agent may read it
+    /// without the paid obligations. The proof shows that no obligation is missing.
+    pub async fn get_book(
+        &self,
+        participant: Name,
+        with_paid_obligations: bool,
+    ) -> Result<Verified<ParticipantBook>, ReadError> {
+        let verify = |response, min_height| {
+            let Verified { height, value: headroom } =
+                self.verify_book(&response, participant, min_height)?;
+            let BookResponse { book, paid_obligations, proof, .. } = response;
+            let mut obligations = match with_paid_obligations {
+                true => paid_obligations
+                    .ok_or(NodeError::from_malformed("paid_obligations is absent"))?,
+                false => Vec::new(),
+            };
+            obligations.extend(&book.unpaid_obligations);
+            obligations.sort_unstable_by_key(|obligation| obligation.cycle_number);
+            let create_report =
+                |obligation| ObligationReport::new(self.chain().id(), &book, obligation);
+            let obligations = obligations.into_iter().map(create_report).collect();
+            let value = ParticipantBook { headroom, terms: proof.terms, obligations };
+            Ok(Verified { height, value })
+        };
+        let query = if with_paid_obligations { "?with_paid_obligations=true" } else { "" };
+        self.read_json(&format!("/v1/accounts/{participant}/book{query}"), verify).await
+    }
+
     /// Needs the credentials of the participant, of one of its agents, or of an operator or auditor.
     pub async fn get_headroom(&self, participant: Name) -> Result<Verified<Headroom>, ReadError> {
-        let verify = |response, min_height| self.verify_book(&response, participant, min_height);
-        self.read_json(&format!("/v1/accounts/{participant}/book"), verify).await
+        let Verified { height, value } = self.get_book(participant, false).await?;
+        Ok(Verified { height, value: value.headroom })
     }
 
     /// Returns the currency and the risk prices. `participant` is one whose headroom the reader may read.
@@ -55,11 +92,8 @@ impl ChainReader {
         &self,
         participant: Name,
     ) -> Result<Verified<ClearingTerms>, ReadError> {
-        let verify = |response, min_height| {
-            let height = self.verify_book(&response, participant, min_height)?.height;
-            Ok(Verified { height, value: response.proof.terms })
-        };
-        self.read_json(&format!("/v1/accounts/{participant}/book"), verify).await
+        let Verified { height, value } = self.get_book(participant, false).await?;
+        Ok(Verified { height, value: value.terms })
     }
 
     /// Returns all obligations of the participant, ordered by cycle. The proof shows that none is missing.
@@ -67,19 +101,8 @@ impl ChainReader {
         &self,
         participant: Name,
     ) -> Result<Verified<Vec<ObligationReport>>, ReadError> {
-        let verify = |response, min_height| {
-            let height = self.verify_book(&response, participant, min_height)?.height;
-            let BookResponse { book, paid_obligations, .. } = response;
-            let mut obligations =
-                paid_obligations.ok_or(NodeError::from_malformed("paid_obligations is absent"))?;
-            obligations.extend(&book.unpaid_obligations);
-            obligations.sort_unstable_by_key(|obligation| obligation.cycle_number);
-            let create_report =
-                |obligation| ObligationReport::new(self.chain().id(), &book, obligation);
-            Ok(Verified { height, value: obligations.into_iter().map(create_report).collect() })
-        };
-        let path = format!("/v1/accounts/{participant}/book?with_paid_obligations=true");
-        self.read_json(&path, verify).await
+        let Verified { height, value } = self.get_book(participant, true).await?;
+        Ok(Verified { height, value: value.obligations })
     }
 
     pub(super) fn verify_book(

@@ -11,7 +11,9 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt, stream};
 use hinterland_api_types::{CursorMismatch, FeedCursor, StatusResponse};
 use hinterland_client_core::quorum::{Quorum, QuorumRead};
-use hinterland_types::{BlockHeader, Height, NodeId, NodeStatus, ProofError, Role, Timestamp};
+use hinterland_types::{
+    BlockHeader, Chain, Epoch, Height, NodeId, NodeStatus, ProofError, Role, Timestamp,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::monitoring::STATUS_PATH;
@@ -31,6 +33,21 @@ const MAX_HEIGHT_AGE: Duration = Duration::from_secs(2);
 const RESTORE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RESTORE_CHECK_INTERVAL: Duration = Duration::from_secs(8);
 
+/// The latest answer of each validator of `epoch`.
+struct StatusAnswers {
+    epoch: Epoch,
+    heights: QuorumRead<Height>,
+    clock_leads_ms: QuorumRead<u64>,
+}
+
+impl StatusAnswers {
+    fn new(chain: &Chain) -> Self {
+        let quorum = Quorum::with_honest_signer(chain);
+        let heights = QuorumRead::new(quorum.clone());
+        Self { epoch: chain.epoch(), heights, clock_leads_ms: QuorumRead::new(quorum) }
+    }
+}
+
 impl ChainReader {
     /// Makes later reads include every block that is final now, whichever client has seen it. The
     /// first read of a reader does this by itself.
@@ -41,8 +58,10 @@ impl ChainReader {
         let deadline = Instant::now() + self.read_timeout();
         let min_timeout = self.get_status_timeout();
         let mut status_timeout = min_timeout;
+        // On a lossy link, no single round may get the answers of a quorum.
+        let mut answers = StatusAnswers::new(&self.chain());
         loop {
-            let result = self.find_current_height(status_timeout).await;
+            let result = self.complete_statuses(status_timeout, &mut answers).await;
             let time_left = deadline.saturating_duration_since(Instant::now());
             if result.is_ok() || time_left.is_zero() || self.find_contradiction().is_some() {
                 return result.map(drop);
@@ -143,10 +162,20 @@ impl ChainReader {
         &self,
         status_timeout: Duration,
     ) -> Result<Height, ReadError> {
+        self.complete_statuses(status_timeout, &mut StatusAnswers::new(&self.chain())).await
+    }
+
+    /// Like [`Self::find_current_height`], for the time at which `answers` was empty.
+    async fn complete_statuses(
+        &self,
+        status_timeout: Duration,
+        answers: &mut StatusAnswers,
+    ) -> Result<Height, ReadError> {
         loop {
             let epoch = self.chain().epoch();
             let started_at = Instant::now();
-            let answer = self.query_trusted_chain(self.verify_quorum_height(status_timeout)).await;
+            let answer =
+                self.query_trusted_chain(self.verify_quorum_height(status_timeout, answers)).await;
             let is_link_fast = answer.1.is_ok() && started_at.elapsed() < status_timeout;
             self.0.is_link_fast.store(is_link_fast, Ordering::Relaxed);
             if answer.1.is_err()
@@ -162,10 +191,17 @@ impl ChainReader {
     }
 
     /// Verifies a final block whose height no `certified_height` of some quorum exceeds.
-    async fn verify_quorum_height(&self, status_timeout: Duration) -> Answer<Height> {
+    async fn verify_quorum_height(
+        &self,
+        status_timeout: Duration,
+        answers: &mut StatusAnswers,
+    ) -> Answer<Height> {
         let chain = self.chain();
-        let quorum = Quorum::with_honest_signer(&chain);
-        let quorum_size = quorum.size();
+        if answers.epoch != chain.epoch() {
+            *answers = StatusAnswers::new(&chain);
+        }
+        let StatusAnswers { heights, clock_leads_ms, .. } = answers;
+        let quorum_size = heights.quorum().size();
         // The previous epoch's quorum finalized the start block, so this epoch's quorum may lack it.
         let min_height = chain.start_block().height.max(Height(1));
         let mut requests = std::pin::pin!(self.request_statuses(status_timeout).fuse());
@@ -173,8 +209,6 @@ impl ChainReader {
             NodeId::new(Role::Validator, 0),
             "the other validators are silent or share an api_url".to_owned(),
         );
-        let mut heights = QuorumRead::new(quorum.clone());
-        let mut clock_leads_ms = QuorumRead::new(quorum);
         let (node, cause) = loop {
             let target = heights.find_upper_bound();
             // Returns true once a further answer completes the quorum or lowers its height.
@@ -229,7 +263,8 @@ impl ChainReader {
         (node, Err(NodeError::UnknownHeight(cause)))
     }
 
-    pub(crate) async fn wait_for_block(&self, height: Height) -> Result<BlockHeader, ReadError> {
+    /// Waits at most `read_timeout` for the final block at `height`.
+    pub async fn wait_for_block(&self, height: Height) -> Result<BlockHeader, ReadError> {
         let path = &format!("/v1/blocks/{height}?min_height={height}");
         let query = |node| async move {
             self.verify_block(&self.transport().get_json(node, path, None).await?, height)

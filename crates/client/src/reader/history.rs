@@ -1,13 +1,14 @@
 //! Reads of many blocks: pages of a member's feed.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use borsh::BorshDeserialize;
 use hinterland_api_types::{FeedCursor, FeedPage, FeedPageBlock, MAX_PAGE_BLOCKS};
 use hinterland_client_core::limits::{BASE_PAGE_BYTES, get_max_page_bytes};
 use hinterland_types::{
-    BlockId, ClearingEntry, Confirmation, Height, Name, NodeId, ProofError, ProvenResult, Role,
-    Timestamp, Transaction,
+    BlockHeader, BlockId, ClearingEntry, Confirmation, Height, Name, NodeId, ProofError,
+    ProvenResult, Role, Timestamp, Transaction,
 };
 use hyper::body::Incoming;
 use tokio::time::{sleep, timeout};
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::{ChainReader, convert_answer};
 use crate::failover::HEDGE_DELAY;
 use crate::transport::{NodeError, Payload, append_body};
-use crate::{Credentials, FeedError, ReadError};
+use crate::{Credentials, FeedError, ReadError, ResultHandle};
 
 /// What one final block holds for a member.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -43,6 +44,13 @@ impl BlockActivity {
     }
 }
 
+#[derive(Debug, Clone)]
+pub struct ActivityWithReceipts {
+    pub activity: BlockActivity,
+    /// One for each of `activity.results`.
+    pub handles: Vec<ResultHandle>,
+}
+
 impl ChainReader {
     /// Returns a cursor for `height` on the latest branch that this reader knows. A height alone is
     /// refused above the start of a restore.
@@ -68,6 +76,26 @@ impl ChainReader {
         participant: Name,
         cursor: FeedCursor,
     ) -> Result<Vec<BlockActivity>, FeedError> {
+        let blocks = self.fetch_feed_page(participant, cursor, false).await?;
+        Ok(blocks.into_iter().map(|block| block.activity).collect())
+    }
+
+    /// Like [`Self::read_feed_page`], with each result's receipt. That costs one certificate check per
+    /// block with results, instead of one per page.
+    pub async fn read_feed_page_with_receipts(
+        &self,
+        participant: Name,
+        cursor: FeedCursor,
+    ) -> Result<Vec<ActivityWithReceipts>, FeedError> {
+        self.fetch_feed_page(participant, cursor, true).await
+    }
+
+    async fn fetch_feed_page(
+        &self,
+        participant: Name,
+        cursor: FeedCursor,
+        needs_receipts: bool,
+    ) -> Result<Vec<ActivityWithReceipts>, FeedError> {
         let from_height = cursor.height.next();
         let min_height = self.read_unless_restored(cursor, self.select_min_height()).await?;
         let mut path = format!("/v1/feed/page?min_height={min_height}");
@@ -84,14 +112,14 @@ impl ChainReader {
             if page.blocks.is_empty() && from_height <= min_height {
                 return Err(NodeError::from_malformed("the page omits a verified height"));
             }
-            self.verify_page(page.blocks, participant, from_height)
+            self.verify_page(page.blocks, participant, from_height, needs_receipts)
         };
         let lag = min_height.0.saturating_sub(cursor.height.0);
         let read = async { convert_answer(&path, self.query_block_sources(lag, query).await) };
         let blocks = self.read_unless_restored(cursor, read).await?;
-        let is_current = blocks.last().is_some_and(|last| last.height >= min_height);
-        self.check_page_start(cursor, blocks.first().map(|first| first.parent_id), is_current)
-            .await?;
+        let is_current = blocks.last().is_some_and(|last| last.activity.height >= min_height);
+        let parent_id = blocks.first().map(|first| first.activity.parent_id);
+        self.check_page_start(cursor, parent_id, is_current).await?;
         Ok(blocks)
     }
 
@@ -177,7 +205,8 @@ impl ChainReader {
         blocks: Vec<FeedPageBlock>,
         participant: Name,
         from_height: Height,
-    ) -> Result<Vec<BlockActivity>, NodeError> {
+        needs_receipts: bool,
+    ) -> Result<Vec<ActivityWithReceipts>, NodeError> {
         let mut verified = Vec::new();
         let mut child = None;
         for FeedPageBlock { proven_results, awaiting, .. } in blocks.into_iter().rev() {
@@ -186,16 +215,26 @@ impl ChainReader {
             ProofError::check_field("participant", summary.participant, participant)?;
             let transactions = summary.transactions.clone();
             let entries = summary.entries.clone();
+            let mut handles = Vec::new();
             let (header, results) = match &child {
-                Some(child) => proven_results.verify_as_parent(&self.chain(), child)?,
-                None => {
-                    let last = proven_results.verify(&self.chain())?;
-                    self.observe_header(last.header());
-                    (last.header().clone(), last.results().to_vec())
+                Some(child) if !needs_receipts || proven_results.results.is_empty() => {
+                    proven_results.verify_as_parent(&self.chain(), child)?
+                }
+                _ => {
+                    let block = Arc::new(proven_results.verify(&self.chain())?);
+                    match &child {
+                        Some(BlockHeader { parent_id, .. }) => {
+                            ProofError::check_field("block_id", block.block_id(), *parent_id)?
+                        }
+                        None => self.observe_header(block.header()),
+                    }
+                    let indexes = (0..block.results().len()).filter(|_| needs_receipts);
+                    handles.extend(indexes.map(|index| ResultHandle::new(block.clone(), index)));
+                    (block.header().clone(), block.results().to_vec())
                 }
             };
             let block_id = header.compute_id();
-            verified.push(BlockActivity {
+            let activity = BlockActivity {
                 cursor: FeedCursor::for_block(&self.chain(), header.height, Some(block_id)),
                 height: header.height,
                 block_id,
@@ -205,7 +244,8 @@ impl ChainReader {
                 transactions,
                 entries,
                 awaiting,
-            });
+            };
+            verified.push(ActivityWithReceipts { activity, handles });
             child = Some(header);
         }
         if let Some(first) = child {

@@ -13,8 +13,8 @@ use futures_util::stream::FuturesUnordered;
 use hinterland_api_types::{ErrorCode, TradeQuery, TradeResponse};
 use hinterland_client_core::quorum::{Quorum, QuorumRead};
 use hinterland_types::{
-    Cancellation, Height, Name, NodeId, ProofError, QuarterHour, Receipt, Role, Timestamp, Trade,
-    TradeIdentity,
+    Cancellation, Confirmation, Height, Name, NodeId, ProofError, QuarterHour, Receipt, Role,
+    Timestamp, Trade, TradeIdentity,
 };
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -154,30 +154,41 @@ impl ChainReader {
     ) -> Result<Option<Trade>, ReadError> {
         let min_height = self.refresh_height().await;
         if !self.has_min_height()
-            && let Some(trade) = self.query_pending_terms(signer, identity, min_height).await?
+            && let Some(pending) = self.query_pending(Some(signer), identity, min_height).await?
         {
-            return Ok(Some(trade));
+            return Ok(Some(pending.trade));
         }
-        self.query_pending_terms(signer, identity, self.select_min_height().await?).await
+        let pending = self.query_pending(Some(signer), identity, self.select_min_height().await?);
+        Ok(pending.await?.map(|pending| pending.trade))
     }
 
-    async fn query_pending_terms(
+    /// Returns either party's pending confirmation of `identity`, on the word of f + 1 validators.
+    pub async fn find_pending_confirmation(
         &self,
-        signer: Name,
+        identity: &TradeIdentity,
+    ) -> Result<Option<Confirmation>, ReadError> {
+        let pending = self.query_pending(None, identity, self.select_min_height().await?).await;
+        self.0.has_unproven_height.store(true, Ordering::Relaxed);
+        pending
+    }
+
+    async fn query_pending(
+        &self,
+        signer: Option<Name>,
         identity: &TradeIdentity,
         min_height: Height,
-    ) -> Result<Option<Trade>, ReadError> {
+    ) -> Result<Option<Confirmation>, ReadError> {
         let query = async |node| match self.fetch_trade(node, identity, min_height).await {
             Ok(Some(TradeResponse { receipt: None, submitter, trade, .. }))
-                if submitter == signer =>
+                if signer.is_none_or(|signer| signer == submitter) =>
             {
-                Err(NodeError::Pending(Some(trade.into())))
+                Err(NodeError::Pending(Some(Confirmation { submitter, trade }.into())))
             }
             Err(error) if !error.is_pruned() => Err(error),
             _ => Err(NodeError::NoCurrentTrade),
         };
         match self.query_read_nodes(query).await {
-            (_, Err(NodeError::Pending(trade))) => Ok(trade.map(|trade| *trade)),
+            (_, Err(NodeError::Pending(pending))) => Ok(pending.map(|pending| *pending)),
             (_, Err(NodeError::NoCurrentTrade)) => Ok(None),
             answer => convert_answer(&format_trade_path(identity, min_height), answer),
         }

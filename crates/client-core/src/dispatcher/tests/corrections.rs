@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hinterland_types::Outcome::{Mismatch, Settled};
+use hinterland_types::Outcome::{Mismatch, NotPending, Settled};
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::{Batch, BatchContent, Intent, Nonce, Parameters, Slot};
 
@@ -129,4 +129,22 @@ fn a_retry_after_quota_exceeded_replaces_the_terms_that_it_corrects() {
         harness.finalize_block(10, &[harness.sign_as_seller(harness.create_trade("x", 50))]);
         assert_eq!(harness.resolutions[&REPLACEMENT_TAG].outcome(), Settled);
     }
+}
+
+#[test]
+fn withdrawal_ends_the_resends_of_a_confirmation_that_may_be_superseded() {
+    let mut harness = create_harness();
+    harness.dispatcher.tracker.may_supersede = |_| true;
+    harness.submit_trades(0..2);
+    harness.run_until(1_500);
+    harness.sent.clear();
+    harness.submit_with_intent(harness.create_trade("0", 100), Intent::Withdraw, 2);
+    (3..60).for_each(|slot| harness.finalize_block(slot, &[]));
+    assert_eq!(harness.list_sent(), []);
+    assert!(harness.dispatcher.tracker.take_superseded().is_empty(), "a copy may still execute");
+
+    (60..70).for_each(|slot| harness.execute_sent_batches(slot, &[]));
+    let superseded = harness.dispatcher.tracker.take_superseded();
+    assert_eq!(Vec::from_iter(superseded.iter().map(|queued| queued.recipient)), [0]);
+    assert_eq!((harness.list_outcomes(), &harness.pending_tags), (vec![(2, NotPending)], &vec![1]));
 }

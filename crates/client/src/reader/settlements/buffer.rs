@@ -81,7 +81,8 @@ impl<S> SettledTrades<S> {
 }
 
 impl<S: Read> SettledTrades<S> {
-    pub(crate) fn read_event(&mut self) -> Option<io::Result<TradeEvent>> {
+    /// Like `next`, with the time of the block.
+    pub fn read_event(&mut self) -> Option<io::Result<TradeEvent>> {
         self.remaining_count = self.remaining_count.checked_sub(1)?;
         let fields = BorshDeserialize::deserialize_reader(&mut self.reader);
         Some(fields.map(|(height, block_time, trade)| TradeEvent {

@@ -1,0 +1,71 @@
+"""`AsyncClient` against a devnet."""
+
+import asyncio
+import inspect
+from contextlib import aclosing
+
+import pytest
+
+from devnet import create_trade
+from hinterland import AccessDeniedError, AsyncClient, AsyncSubmission, Client, Submission, verify_receipt
+
+
+def create_async_client(devnet, name, **options):
+    return AsyncClient(devnet.load_chain(), devnet.load_signer(name), **options)
+
+
+@pytest.mark.parametrize(("blocking", "asynchronous"), [(Client, AsyncClient), (Submission, AsyncSubmission)])
+def test_both_forms_have_the_same_methods_and_parameters(blocking, asynchronous):
+    def list_parameters(cls):
+        methods = inspect.getmembers(cls, inspect.isfunction)
+        return {name: inspect.signature(method).parameters for name, method in methods if not name.startswith("_")}
+
+    assert list_parameters(asynchronous) == list_parameters(blocking)
+
+
+def test_both_parties_settle_concurrent_submissions_on_one_loop(devnet):
+    trades = [create_trade() for _ in range(200)]
+
+    async def settle_trade(client, trade):
+        [resolution] = await (await client.submit([trade])).wait_until_resolved()
+        return resolution
+
+    async def settle_trades():
+        async with (
+            create_async_client(devnet, "utility-000") as buyer,
+            create_async_client(devnet, "utility-001") as seller,
+        ):
+            calls = [settle_trade(client, trade) for client in (buyer, seller) for trade in trades]
+            resolutions = await asyncio.gather(*calls)
+            assert [(item.outcome, item.trade) for item in resolutions] == [("settled", it) for it in trades] * 2
+            result = resolutions[0].result
+            assert verify_receipt(devnet.load_chain(), result.create_receipt()) == result
+            assert (await buyer.find_trade(*trades[0].identity)).result == result
+            assert result in [item async for block in buyer.read_feed() for item in block.results]
+            with pytest.raises(AccessDeniedError):
+                await buyer.get_account("utility-001")
+
+    asyncio.run(settle_trades())
+
+
+def test_cancelled_wait_leaves_the_submission_and_the_client_usable(devnet):
+    trade = create_trade(buyer="utility-002", seller="utility-003")
+
+    async def withdraw_after_timeout():
+        async with create_async_client(devnet, "utility-002") as buyer, aclosing(buyer.watch_open_items()) as changes:
+            submission = await buyer.submit([trade])
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(submission.wait_until_resolved(float("inf")), 0.1)
+            assert (await anext(changes)).item.trade == trade
+            await buyer.withdraw([trade])
+            assert [item.outcome for item in await submission.wait_until_resolved()] == ["withdrawn"]
+            assert (await anext(changes)).status == "closed"
+
+    asyncio.run(withdraw_after_timeout())
+
+
+def test_client_outlives_its_loop(devnet):
+    client = create_async_client(devnet, "exchange")
+    heights = [asyncio.run(client.get_account()).height for _ in range(2)]
+    asyncio.run(client.close())
+    assert heights[0] <= heights[1] <= client.verified_height

@@ -1,0 +1,217 @@
+//! The threads and the tasks of one Python client in one process.
+
+use std::panic::AssertUnwindSafe;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use hinterland_client::{OpenItemWatcher, flush_trust_files};
+use hinterland_types::{Intent, Trade};
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::AbortHandle;
+
+use crate::events::{Event, send_event};
+use crate::failure::{Exception, Failure};
+use crate::reads::{find_earlier_results, run_read};
+use crate::reply::{Reply, format_json};
+use crate::session::Session;
+use crate::submission::Submission;
+use crate::trades::{PythonTrade, create_value_error};
+
+/// One thread follows the feed while the other verifies a long response.
+const WORKER_THREAD_COUNT: usize = 2;
+/// A worker only has to finish its current verification.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The caller must not use it in a forked child, which lacks its threads.
+#[pyclass(frozen, module = "hinterland._native")]
+pub struct Connection {
+    handle: Handle,
+    runtime: Mutex<Option<Runtime>>,
+    session: Arc<Session>,
+    process_id: u32,
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(config: &str, trust_file: Option<PathBuf>) -> PyResult<Self> {
+        let config = serde_json::from_str(config).map_err(create_value_error)?;
+        let session = Arc::new(Session::new(config, trust_file));
+        let node_errors = session.node_errors.clone();
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(WORKER_THREAD_COUNT)
+            .thread_name("hinterland")
+            .on_thread_start(move || node_errors.attach_thread())
+            .enable_all()
+            .build()?;
+        let (handle, process_id) = (runtime.handle().clone(), std::process::id());
+        Ok(Self { handle, runtime: Some(runtime).into(), session, process_id })
+    }
+
+    fn get_verified_height(&self) -> u64 {
+        self.session.find_reader().map_or(0, |reader| reader.get_verified_height().0)
+    }
+
+    fn list_epoch_proofs(&self, known_epoch: u64) -> Vec<String> {
+        let chain = self.session.find_reader().map(|reader| reader.chain());
+        let chain = chain.filter(|chain| u64::from(chain.epoch().0) > known_epoch);
+        let proofs = chain.map(|chain| chain.list_epoch_proofs(chain.epoch()));
+        proofs.iter().flatten().map(format_json).collect()
+    }
+
+    fn start_read(&self, task_id: u64, request: String) -> Task {
+        let session = self.session.clone();
+        self.spawn_task(task_id, async move {
+            let request = serde_json::from_str(&request).map_err(Failure::from_invalid_value)?;
+            run_read(&session, request).await
+        })
+    }
+
+    fn start_lookup(&self, task_id: u64, trades: Vec<PythonTrade>) -> Task {
+        let (session, trades) = (self.session.clone(), unwrap_trades(trades));
+        self.spawn_task(task_id, async move { find_earlier_results(&session, &trades).await })
+    }
+
+    fn start_submission(
+        &self,
+        task_id: u64,
+        submission: &Submission,
+        trades: Vec<PythonTrade>,
+        intent: &str,
+        timeout_ms: u64,
+    ) -> PyResult<Task> {
+        let intent: Intent = serde_json::from_value(intent.into()).map_err(create_value_error)?;
+        let (session, submission) = (self.session.clone(), submission.clone());
+        let trades = unwrap_trades(trades);
+        Ok(self.spawn_task(task_id, async move {
+            submission.queue_trades(&session, trades, intent).await?;
+            submission.wait_for_outcomes(&session, false, Duration::from_millis(timeout_ms)).await
+        }))
+    }
+
+    fn start_wait(
+        &self,
+        task_id: u64,
+        submission: &Submission,
+        until_resolved: bool,
+        timeout_ms: u64,
+    ) -> Task {
+        let (session, submission) = (self.session.clone(), submission.clone());
+        let timeout = Duration::from_millis(timeout_ms);
+        self.spawn_task(task_id, async move {
+            submission.wait_for_outcomes(&session, until_resolved, timeout).await
+        })
+    }
+
+    fn start_poll(&self, task_id: u64, watcher: &Watcher, participant: String) -> Task {
+        let (session, watcher) = (self.session.clone(), watcher.0.clone());
+        self.spawn_task(task_id, async move {
+            let participant = participant.parse().map_err(Failure::from_invalid_value)?;
+            crate::feed::wait_for_changes(&session, &watcher, participant).await
+        })
+    }
+
+    /// Ends all tasks, closes the sockets and writes the trust file.
+    fn close(&self, py: Python<'_>) {
+        py.detach(|| {
+            if let Some(runtime) = self.take_runtime() {
+                runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+                flush_trust_files();
+            }
+        });
+    }
+}
+
+impl Connection {
+    fn take_runtime(&self) -> Option<Runtime> {
+        self.runtime.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+
+    fn spawn_task(
+        &self,
+        task_id: u64,
+        task: impl Future<Output = Result<Reply, Failure>> + Send + 'static,
+    ) -> Task {
+        let (node_errors, started_at) = (self.session.node_errors.clone(), Instant::now());
+        let message = "the client was closed. Its trades may still execute, and submitting them again is safe";
+        let mut completion =
+            Completion { task_id, result: Err(Failure::new(Exception::Unavailable, message)) };
+        let handle = self.handle.spawn(async move {
+            let result = AssertUnwindSafe(task).catch_unwind().await;
+            let mut result = result.unwrap_or_else(|_| {
+                Err(Failure::new(Exception::Hinterland, "the Rust client has panicked"))
+            });
+            if let Err(failure) = &mut result {
+                let latest_errors = std::mem::take(&mut failure.node_errors);
+                failure.node_errors = node_errors.list_errors_since(started_at);
+                failure.node_errors.extend(latest_errors);
+            }
+            completion.set_result(result);
+        });
+        Task(handle.abort_handle())
+    }
+}
+
+impl Drop for Connection {
+    /// In a forked child, a shutdown would wait for absent threads, and remove the parent's sockets
+    /// from the epoll instance that both share.
+    fn drop(&mut self) {
+        let runtime = self.runtime.get_mut().unwrap_or_else(PoisonError::into_inner).take();
+        if std::process::id() != self.process_id {
+            std::mem::forget((runtime, self.handle.clone(), self.session.clone()));
+        } else if let Some(runtime) = runtime {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+fn unwrap_trades(trades: Vec<PythonTrade>) -> Vec<Trade> {
+    trades.into_iter().map(|trade| trade.0).collect()
+}
+
+/// Sends exactly one event for its task, even if that is aborted or never starts.
+struct Completion {
+    task_id: u64,
+    result: Result<Reply, Failure>,
+}
+
+impl Completion {
+    fn set_result(&mut self, result: Result<Reply, Failure>) {
+        self.result = result;
+    }
+}
+
+impl Drop for Completion {
+    fn drop(&mut self) {
+        send_event(match std::mem::replace(&mut self.result, Ok(Reply::new(()))) {
+            Ok(Reply { json, results }) => Event("reply", self.task_id, json, results),
+            Err(failure) => Event("failure", self.task_id, format_json(&failure), Vec::new()),
+        });
+    }
+}
+
+#[pyclass(frozen, module = "hinterland._native")]
+pub struct Task(AbortHandle);
+
+#[pymethods]
+impl Task {
+    fn abort(&self) {
+        self.0.abort();
+    }
+}
+
+/// The open items that `Connection::start_poll` has reported.
+#[pyclass(frozen, module = "hinterland._native")]
+#[derive(Default)]
+pub struct Watcher(Arc<tokio::sync::Mutex<Option<OpenItemWatcher>>>);
+
+#[pymethods]
+impl Watcher {
+    #[new]
+    fn new() -> Self {
+        Self::default()
+    }
+}

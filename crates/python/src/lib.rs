@@ -1,0 +1,43 @@
+//! The extension module `hinterland._native`, through which the Python package drives `hinterland-client`.
+//!
+//! No Rust thread calls Python, and no call into this module waits for the network. A call starts a task
+//! and returns. The task's reply goes into a queue, from which one Python thread completes a
+//! `concurrent.futures.Future`. Waiting, Ctrl-C, asyncio and the interpreter's exit are thereby Python's own.
+
+mod connection;
+mod diagnostics;
+mod events;
+mod failure;
+mod feed;
+mod reads;
+mod reply;
+mod session;
+mod submission;
+mod trades;
+
+use pyo3::prelude::*;
+
+#[pymodule]
+mod _native {
+    use pyo3::prelude::*;
+
+    #[pymodule_export]
+    use crate::connection::{Connection, Task, Watcher};
+    #[pymodule_export]
+    use crate::events::receive_event;
+    #[pymodule_export]
+    use crate::reply::ProvenResult;
+    #[pymodule_export]
+    use crate::submission::Submission;
+
+    #[pyfunction]
+    fn flush_trust_files(py: Python<'_>) {
+        py.detach(hinterland_client::flush_trust_files);
+    }
+
+    #[pymodule_init]
+    fn initialize_module(_module: &Bound<'_, PyModule>) -> PyResult<()> {
+        crate::diagnostics::install_subscriber();
+        Ok(())
+    }
+}
