@@ -162,7 +162,7 @@ pub struct Batch {
     transaction: Option<Box<SignedTransaction>>,
     encoded_content: Vec<u8>,
     signature: Signature,
-    digests: OnceLock<TradeDigests>,
+    pub(crate) digests: OnceLock<TradeDigests>,
     /// Set once [`Batch::verify_all`] has accepted this value, so that the work is done once.
     verdict: OnceLock<Verdict>,
 }
@@ -473,9 +473,9 @@ impl Batch {
             let index = index.expect("single and batched verification give the same verdict");
             return Err(BatchError::InvalidSignature { signer: signers[index] });
         }
+        Self::compute_digests(verdicts.iter().map(|&(batch, _)| batch));
         for (batch, verdict) in verdicts {
             batch.verdict.get_or_init(|| verdict);
-            batch.get_digests();
         }
         Ok(())
     }

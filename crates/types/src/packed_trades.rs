@@ -14,7 +14,7 @@ use crate::{Name, Price, Quantity, QuarterHour, TradeId, TradeRef, append_encodi
 pub(crate) const MIN_TRADE_BYTES: usize = 12;
 
 /// The number of names that few batches exceed.
-const TYPICAL_NAME_COUNT: usize = 50;
+pub(crate) const TYPICAL_NAME_COUNT: usize = 50;
 
 /// A table of contents of encoded trades.
 #[derive(Debug, Clone, PartialEq)]

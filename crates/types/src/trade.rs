@@ -1,19 +1,14 @@
 //! Trades and their identities.
 
+use std::io;
 use std::str::FromStr;
-use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use hinterland_encoding::impl_text_schema;
 use serde::{Deserialize, Serialize};
 
-use crate::bulk_hash::{MessageWriter, hash_values};
-use crate::merkle::LeafKind;
-use crate::{
-    Amount, Hash, IdentityDigest, Name, ParseError, Price, Quantity, QuarterHour,
-    impl_serde_as_text,
-};
+use crate::{Amount, Name, ParseError, Price, Quantity, QuarterHour, impl_serde_as_text};
 
 /// The parties' own identifier of a trade: 1 to 100 characters, case-sensitive.
 #[derive(
@@ -208,41 +203,6 @@ impl<'a> TradeRef<'a> {
     }
 }
 
-/// The digests of a list of trades, in order.
-#[derive(Debug, Clone)]
-pub struct TradeDigests {
-    pub identities: Vec<IdentityDigest>,
-    /// Each covers every field of its trade.
-    pub trades: Vec<Hash>,
-}
-
-impl TradeDigests {
-    pub fn new<'a>(trades: impl Iterator<Item = TradeRef<'a>> + Clone) -> Self {
-        let identities = trades.clone().map(|trade| (trade.buyer, trade.seller, trade.trade_id));
-        let mut digests = Vec::with_capacity(trades.size_hint().0);
-        hash_values(LeafKind::TradeIdentity, identities, write_identity)
-            .for_each(|group| digests.extend(group));
-        let identities = digests.iter().map(|digest| IdentityDigest(digest.truncate())).collect();
-        let terms = digests.iter().zip(trades);
-        let groups = hash_values(LeafKind::TradeTerms, terms, |writer, (identity, trade)| {
-            let TradeRef { delivery_start, duration_min, quantity_mwh, price_per_mwh, .. } = trade;
-            writer.write_value(identity);
-            writer.write_name(trade.zone);
-            writer.write_value(&(delivery_start, duration_min, quantity_mwh, price_per_mwh));
-        });
-        let mut trades = Vec::with_capacity(digests.len());
-        groups.for_each(|group| trades.extend(group));
-        Self { identities, trades }
-    }
-}
-
-#[inline(always)]
-fn write_identity(writer: &mut MessageWriter, (buyer, seller, trade_id): (&Name, &Name, &[u8])) {
-    writer.write_name(buyer);
-    writer.write_name(seller);
-    writer.write_value(&trade_id);
-}
-
 /// What makes two confirmations refer to the same trade.
 #[derive(Debug, Display, Clone, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
 #[display("{buyer}/{seller}/{trade_id}")]
@@ -250,13 +210,4 @@ pub struct TradeIdentity {
     pub buyer: Name,
     pub seller: Name,
     pub trade_id: TradeId,
-}
-
-impl TradeIdentity {
-    pub fn compute_digest(&self) -> IdentityDigest {
-        let identity = (&self.buyer, &self.seller, self.trade_id.as_str().as_bytes());
-        let group =
-            hash_values(LeafKind::TradeIdentity, iter::once(identity), write_identity).next();
-        IdentityDigest(group.expect("a value has a digest")[0].truncate())
-    }
 }

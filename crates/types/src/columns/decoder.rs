@@ -7,30 +7,46 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 
+use super::TradeForm;
 use super::integers::IntegerReader;
 use super::text::TextReader;
-use super::{Terms, TradeForm};
 use crate::packed_trades::{
-    MIN_TRADE_BYTES, PackedTrades, TradeRecord, append_packed_trade, read_bytes,
+    MIN_TRADE_BYTES, PackedTrades, TYPICAL_NAME_COUNT, TradeRecord, append_packed_trade, read_bytes,
 };
 use crate::varint::read_varint;
 use crate::{
-    Batch, Name, Nonce, Price, Quantity, QuarterHour, Signature, Slot, TradeId, TradeRef,
-    append_encoding,
+    Batch, MAX_BATCH_CONFIRMATIONS, Name, Nonce, Price, Quantity, QuarterHour, Signature, Slot,
+    TradeId, TradeRef, append_encoding,
 };
+
+/// What a confirmation with a UUID takes in the columns. Few take three times that in their batch.
+const TYPICAL_TRADE_BYTES: usize = 24;
 
 /// Decodes what [`super::append_columns`] has written at the start of `input`.
 ///
 /// It fails as soon as the sum of [`Batch::encoded_length`] exceeds `max_bytes`, so its time and memory
 /// are linear in that.
 pub fn decode_columns(mut input: &[u8], max_bytes: usize) -> io::Result<Vec<Arc<Batch>>> {
+    let input_length = input.len();
     let batch_count = read_varint(&mut input)?;
     let take_column = || {
         let length = read_varint(&mut input)?.try_into().unwrap_or(usize::MAX);
         read_bytes(&mut input, length)
     };
     let mut decoder = Decoder::new(take_column, max_bytes)?;
+    decoder.trades.reserve(input_length / TYPICAL_TRADE_BYTES);
     (0..batch_count).map(|_| decoder.read_batch().map(Arc::new)).collect()
+}
+
+/// A trade without its id.
+#[derive(Clone, Copy)]
+struct Terms {
+    /// The indexes of the buyer, the seller and the zone among the names of all batches.
+    name_indexes: [u32; 3],
+    delivery_start: QuarterHour,
+    duration_min: u8,
+    quantity_mwh: Quantity,
+    price_per_mwh: Price,
 }
 
 struct Decoder<'a> {
@@ -116,11 +132,14 @@ impl<'a> Decoder<'a> {
             quantities: IntegerReader::new(take_column()?),
             prices: IntegerReader::new(take_column()?),
             trade_ids: TextReader::new(&mut take_column)?,
-            names: NameTable { reader: TextReader::new(&mut take_column)?, entries: Vec::new() },
+            names: NameTable {
+                reader: TextReader::new(&mut take_column)?,
+                entries: Vec::with_capacity(TYPICAL_NAME_COUNT),
+            },
             verbatim_bytes: take_column()?,
             trades: Vec::new(),
             content: Vec::new(),
-            batch_names: Vec::new(),
+            batch_names: Vec::with_capacity(TYPICAL_NAME_COUNT),
             batch_number: 0,
             decoded_bytes: 0,
             max_bytes,
@@ -159,6 +178,7 @@ impl<'a> Decoder<'a> {
     fn read_trades(&mut self, trade_count: usize, signer_index: u32) -> io::Result<PackedTrades> {
         self.check_length(trade_count.saturating_mul(MIN_TRADE_BYTES))?;
         let start = self.content.len();
+        self.content.reserve(3 * TYPICAL_TRADE_BYTES * trade_count.min(MAX_BATCH_CONFIRMATIONS));
         append_encoding(&mut self.content, &(trade_count as u32));
         self.batch_names.clear();
         let mut records = Vec::with_capacity(trade_count);
@@ -196,7 +216,9 @@ impl<'a> Decoder<'a> {
             price_per_mwh: Price(self.prices.read_integer()),
         };
         let trade_id_range = self.trade_ids.read_text()?;
-        TradeId::check_bytes(&self.trade_ids.texts[trade_id_range.clone()])?;
+        if !(self.trade_ids.is_printable && trade_id_range.len() <= TradeId::MAX_CHARACTERS) {
+            TradeId::check_bytes(&self.trade_ids.texts[trade_id_range.clone()])?;
+        }
         self.trades.push((trade_id_range.clone(), terms));
         Ok((trade_id_range, terms))
     }

@@ -1,15 +1,15 @@
 //! Turns batches into columns.
 
-use std::hash::BuildHasher;
 use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use foldhash::fast::FixedState;
 
+use super::TradeForm;
 use super::integers::IntegerWriter;
+use super::repetitions::RepetitionTable;
 use super::text::TextWriter;
-use super::{Terms, TradeForm};
+use crate::prefetch::{iter_prefetched, prefetch_value};
 use crate::varint::append_varint;
 use crate::{Batch, Name, TradeRef};
 
@@ -20,17 +20,23 @@ pub fn append_columns(output: &mut Vec<u8>, batches: &[Arc<Batch>]) {
     let trade_count: usize = batches.iter().map(|batch| batch.trade_count()).sum();
     let name_capacity = trade_count.min(INITIAL_NAME_CAPACITY);
     let mut encoder = Encoder {
-        trades: Vec::with_capacity(trade_count),
         name_entries: HashMap::with_capacity_and_hasher(name_capacity, Default::default()),
-        trade_slots: vec![0; (2 * trade_count).next_power_of_two()],
+        repetitions: RepetitionTable::with_capacity(trade_count),
         ..Encoder::default()
     };
-    batches.iter().for_each(|batch| encoder.write_batch(batch));
+    iter_prefetched(batches, prefetch_batch).for_each(|batch| encoder.write_batch(batch));
     append_varint(output, batches.len() as u128);
     for column in encoder.into_columns() {
         append_varint(output, column.len() as u128);
         output.extend_from_slice(&column);
     }
+}
+
+fn prefetch_batch(batch: &Batch) {
+    prefetch_value(&batch.packed_trades().names[..]);
+    prefetch_value(&batch.get_digests().trades[..]);
+    prefetch_value(&batch.packed_trades().records[..]);
+    prefetch_value(batch.get_encoded_body());
 }
 
 #[derive(Default)]
@@ -52,19 +58,15 @@ struct Encoder<'a> {
     /// The nonce, the tail and the signature of each batch.
     verbatim_bytes: Vec<u8>,
     /// For each name, its index, and the number of the last batch whose trades have it.
-    name_entries: HashMap<&'a Name, (u32, usize)>,
+    name_entries: HashMap<Name, (u32, u32)>,
     /// The number of names that `names` holds.
     written_name_count: u32,
     /// The names in the order of their indexes.
     listed_names: Vec<&'a Name>,
-    batch_number: usize,
+    batch_number: u32,
     /// The indexes of the current batch's names.
     batch_name_indexes: Vec<u32>,
-    /// The trades that are no repetitions.
-    trades: Vec<(&'a [u8], Terms)>,
-    /// By the hash of an id, one more than the index of its trade in `trades`. A collision replaces the
-    /// entry, which costs only bytes.
-    trade_slots: Vec<u32>,
+    repetitions: RepetitionTable,
 }
 
 impl<'a> Encoder<'a> {
@@ -75,6 +77,8 @@ impl<'a> Encoder<'a> {
         self.write_new_name(signer_index);
         self.expiry_slots.write_integer(batch.expiry_slot().0 as i64);
         let trades = batch.packed_trades();
+        let digests = &batch.get_digests().trades;
+        self.repetitions.prefetch_slots(digests);
         let mut tail = batch.get_encoded_body();
         // Other bytes would be restored for these trades, so they stay in the tail.
         let is_canonical = trades.has_minimal_varints && self.list_batch_names(&trades.names);
@@ -82,10 +86,16 @@ impl<'a> Encoder<'a> {
         self.trade_counts.write_size(trade_count);
         if trade_count > 0 {
             tail = &tail[trades.encoded_length..];
-            for (trade, record) in batch.iter_trades().zip(&trades.records) {
-                let name_indexes =
-                    record.name_indexes.map(|index| self.batch_name_indexes[index as usize]);
-                self.write_trade(trade, name_indexes, signer_index);
+            self.repetitions.prefetch_candidates(digests);
+            for (index, (record, digest)) in trades.records.iter().zip(digests).enumerate() {
+                if let Some(distance) = self.repetitions.find_or_insert(digest) {
+                    self.forms.write_integer(TradeForm::Repetition as i64);
+                    self.distances.write_size(distance);
+                } else {
+                    let name_indexes =
+                        record.name_indexes.map(|index| self.batch_name_indexes[index as usize]);
+                    self.write_trade(batch.get_trade(index), name_indexes, signer_index);
+                }
             }
         }
         self.tail_lengths.write_size(tail.len());
@@ -94,8 +104,8 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    fn find_name_entry(&mut self, name: &'a Name) -> &mut (u32, usize) {
-        self.name_entries.entry(name).or_insert_with(|| {
+    fn find_name_entry(&mut self, name: &'a Name) -> &mut (u32, u32) {
+        self.name_entries.entry(*name).or_insert_with(|| {
             self.listed_names.push(name);
             (self.listed_names.len() as u32 - 1, 0)
         })
@@ -139,20 +149,6 @@ impl<'a> Encoder<'a> {
         let TradeRef {
             trade_id, delivery_start, duration_min, quantity_mwh, price_per_mwh, ..
         } = trade;
-        let terms =
-            Terms { name_indexes, delivery_start, duration_min, quantity_mwh, price_per_mwh };
-        let hash = FixedState::default().hash_one(trade_id) as usize;
-        let slot_index = hash & (self.trade_slots.len() - 1);
-        let slot = &mut self.trade_slots[slot_index];
-        if let Some(index) = (*slot as usize).checked_sub(1)
-            && self.trades[index].1 == terms
-            && self.trades[index].0 == trade_id
-        {
-            self.forms.write_integer(TradeForm::Repetition as i64);
-            return self.distances.write_size(self.trades.len() - index);
-        }
-        self.trades.push((trade_id, terms));
-        *slot = self.trades.len() as u32;
         let [buyer, seller, zone] = name_indexes;
         // The side is unpredictable, so it selects values instead of a branch.
         let is_sale = buyer != signer_index;

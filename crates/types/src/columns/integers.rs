@@ -6,8 +6,11 @@ use arrayvec::ArrayVec;
 use crate::varint::{append_varint, decode_zigzag, encode_zigzag, read_varint};
 
 const GROUP_LENGTH: usize = 128;
-/// Holds a group's offsets, and the rest of the 16 bytes that start with the last one.
-type PaddedOffsets = [u8; 8 * GROUP_LENGTH + 16];
+/// A word that is read at any byte holds an offset of this width. Wider ones take a whole word.
+const MAX_UNALIGNED_WIDTH: u32 = 56;
+const MAX_OFFSET_BYTES: usize = 8 * GROUP_LENGTH;
+/// Holds a group's offsets, and the rest of the word that starts with the last one.
+type PaddedOffsets = [u8; MAX_OFFSET_BYTES + 8];
 
 fn compute_greatest_common_divisor(mut left: u64, mut right: u64) -> u64 {
     while left != 0 {
@@ -31,17 +34,20 @@ fn factor_step(offsets: &mut [u64], range: u64) -> u64 {
 }
 
 /// Appends the lowest `width` bits of each of `offsets`, least significant first.
-fn append_offsets(output: &mut Vec<u8>, offsets: &[u64], width: usize) {
+fn append_offsets(output: &mut Vec<u8>, offsets: &[u64], width: u32) {
     let mut bytes: PaddedOffsets = [0; _];
-    let (mut length, mut pending_bits, mut pending_count) = (0, 0, 0);
-    for &offset in offsets {
-        let bits = pending_bits | u128::from(offset) << pending_count;
-        bytes[length..][..16].copy_from_slice(&bits.to_le_bytes());
-        let whole_count = (pending_count + width) / 8;
-        length += whole_count;
-        (pending_bits, pending_count) = (bits >> (8 * whole_count), (pending_count + width) % 8);
+    let mut pending_bits = 0;
+    for (&offset, bit_offset) in offsets.iter().zip(iter_bit_offsets(width)) {
+        let bits = pending_bits | offset << (bit_offset % 8);
+        bytes[bit_offset / 8 % MAX_OFFSET_BYTES..][..8].copy_from_slice(&bits.to_le_bytes());
+        pending_bits = bits.unbounded_shr((bit_offset as u32 % 8 + width) & !7);
     }
-    output.extend_from_slice(&bytes[..(offsets.len() * width).div_ceil(8)]);
+    output.extend_from_slice(&bytes[..(offsets.len() * width as usize).div_ceil(8)]);
+}
+
+#[inline(always)]
+fn iter_bit_offsets(width: u32) -> impl Iterator<Item = usize> {
+    (0..GROUP_LENGTH).map(move |index| index * usize::from(width as u8))
 }
 
 #[derive(Default)]
@@ -76,10 +82,11 @@ impl IntegerWriter {
         }
         let step = factor_step(offsets, range);
         let width = u64::BITS - (range / step).leading_zeros();
+        let width = if width > MAX_UNALIGNED_WIDTH { u64::BITS } else { width };
         for field in [encode_zigzag(minimum.into()), step.into(), width.into()] {
             append_varint(&mut self.bytes, field);
         }
-        append_offsets(&mut self.bytes, offsets, width as usize);
+        append_offsets(&mut self.bytes, offsets, width);
         self.group.clear();
     }
 
@@ -132,11 +139,14 @@ impl<'a> IntegerReader<'a> {
         let mut padded: PaddedOffsets = [0; _];
         padded[..offsets.len()].copy_from_slice(offsets);
         let mask = u64::MAX >> (64 - width);
-        for index in 0..GROUP_LENGTH {
-            let bit_offset = index * width;
-            let window = padded[bit_offset / 8..].first_chunk().expect("the offsets are padded");
-            let offset = (u128::from_le_bytes(*window) >> (bit_offset % 8)) as u64 & mask;
-            self.group[index] = minimum.wrapping_add(offset.wrapping_mul(step) as i64);
+        let (present, missing) =
+            self.group.split_at_mut((8 * offsets.len()).div_ceil(width).min(GROUP_LENGTH));
+        for (value, bit_offset) in present.iter_mut().zip(iter_bit_offsets(width as u32)) {
+            let word = padded[bit_offset / 8 % MAX_OFFSET_BYTES..].first_chunk();
+            let word = u64::from_le_bytes(*word.expect("the offsets are padded"));
+            *value =
+                minimum.wrapping_add((word >> (bit_offset % 8) & mask).wrapping_mul(step) as i64);
         }
+        missing.fill(minimum);
     }
 }

@@ -6,6 +6,7 @@
 mod decoder;
 mod encoder;
 mod integers;
+mod repetitions;
 mod text;
 
 use std::io;
@@ -14,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::decoder::decode_columns;
 pub use self::encoder::append_columns;
-use crate::{Block, Price, Quantity, QuarterHour, SignedHeader};
+use crate::{Block, SignedHeader};
 
 /// What the columns hold of a trade.
 #[derive(Clone, Copy)]
@@ -27,17 +28,6 @@ enum TradeForm {
     Sale,
     /// All fields.
     Complete,
-}
-
-/// A trade without its id.
-#[derive(Clone, Copy, PartialEq)]
-struct Terms {
-    /// The indexes of the buyer, the seller and the zone among the names of all batches.
-    name_indexes: [u32; 3],
-    delivery_start: QuarterHour,
-    duration_min: u8,
-    quantity_mwh: Quantity,
-    price_per_mwh: Price,
 }
 
 /// A block whose batches are encoded by column.

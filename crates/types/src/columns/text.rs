@@ -102,12 +102,12 @@ fn remove_hyphens(text: &[u8]) -> Option<[u8; UUID_DIGIT_COUNT]> {
 }
 
 #[inline(always)]
-fn insert_hyphens(digits: &[u8]) -> [u8; UUID_LENGTH] {
-    let mut uuid = [b'-'; UUID_LENGTH];
+fn append_uuid(output: &mut Vec<u8>, digits: &[u8]) {
+    output.extend_from_slice(&[b'-'; UUID_LENGTH]);
+    let uuid = output.last_chunk_mut::<UUID_LENGTH>().expect("the hyphens have been appended");
     for (index, &(offset, length)) in UUID_FIELDS.iter().enumerate() {
         uuid[offset..][..length].copy_from_slice(&digits[offset - index..][..length]);
     }
-    uuid
 }
 
 #[inline(always)]
@@ -175,6 +175,8 @@ pub(super) struct TextReader<'a> {
     characters: [(Vec<u8>, usize); Alphabet::ALL.len()],
     /// All strings that have been read.
     pub texts: Vec<u8>,
+    /// Whether every string consists of printable ASCII.
+    pub is_printable: bool,
     /// By length, the end in `texts` of the previous string, or 0.
     previous_ends: [usize; MAX_LENGTH + 1],
 }
@@ -188,11 +190,15 @@ impl<'a> TextReader<'a> {
             suffix_lengths: IntegerReader::new(take_column()?),
             characters: Default::default(),
             texts: Vec::new(),
+            is_printable: false,
             previous_ends: [0; MAX_LENGTH + 1],
         };
         for (alphabet, (characters, _)) in Alphabet::ALL.into_iter().zip(&mut reader.characters) {
             *characters = alphabet.unpack_characters(take_column()?);
         }
+        let (bytes, _) = &reader.characters[Alphabet::Bytes as usize];
+        reader.is_printable =
+            bytes.iter().fold(true, |all, byte| all & (b' '..=b'~').contains(byte));
         let character_count: usize = reader.characters.iter().map(|(all, _)| all.len()).sum();
         reader.texts.reserve(character_count * 5 / 4);
         Ok(reader)
@@ -208,7 +214,7 @@ impl<'a> TextReader<'a> {
         let mut unread = &characters[*read_count..];
         let (start, length) = (self.texts.len(), self.lengths.read_size());
         if length == UUID_MARKER {
-            self.texts.extend(insert_hyphens(read_bytes(&mut unread, UUID_DIGIT_COUNT)?));
+            append_uuid(&mut self.texts, read_bytes(&mut unread, UUID_DIGIT_COUNT)?);
             *read_count += UUID_DIGIT_COUNT;
             return Ok(start..self.texts.len());
         }
@@ -228,9 +234,9 @@ impl<'a> TextReader<'a> {
         let middle = read_bytes(&mut unread, length - prefix_length - suffix_length)?;
         *read_count += middle.len();
         let previous_start = previous_end - previous_length;
-        self.texts.extend_from_within(previous_start..previous_start + prefix_length);
-        self.texts.extend_from_slice(middle);
-        self.texts.extend_from_within(previous_end - suffix_length..previous_end);
+        self.texts.extend_from_within(previous_start..previous_end);
+        self.texts.resize(start + length, 0);
+        self.texts[start + prefix_length..][..middle.len()].copy_from_slice(middle);
         Ok(start..self.texts.len())
     }
 }
