@@ -26,6 +26,10 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The allocator returns free memory to the system after four times this. With its default, a node under
+/// uneven load faults the same pages in again and again. See `journal/data-path/huge-pages.md`.
+const PURGE_DELAY_MS: std::ffi::c_long = 2_500;
+
 /// A Byzantine fault tolerant settlement ledger for electricity trades.
 #[derive(Parser)]
 #[command(name = "hinterland", version)]
@@ -96,6 +100,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     hinterland_node::install_panic_policy();
     let arguments: Vec<_> = std::env::args_os().collect();
     let matches =

@@ -22,6 +22,9 @@ use crate::process::{
     wait_for_exit,
 };
 
+/// The nodes of a larger devnet save memory instead of CPU time.
+const MAX_HUGE_PAGE_NODE_COUNT: usize = 32;
+
 /// The content of `devnet.json`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Descriptor {
@@ -185,12 +188,16 @@ impl Devnet {
         let _lock = acquire_lock(&self.layout.lock_file())?;
         self.descriptor = Descriptor::load(&self.layout)?;
         let mut skipped_nodes = Vec::new();
+        let node_count = self.descriptor.nodes.len();
         let result = self.descriptor.nodes.iter_mut().try_for_each(|node| {
             match nodes.iter().find(|(name, _)| *name == node.name) {
                 Some(&(name, _)) if is_running(&self.layout, name)? => skipped_nodes.push(name),
                 Some(&(name, fault)) => {
                     let option = fault.map(|fault| format!("--fault={fault}").into());
-                    let command = self.placement.create_command(name, executable);
+                    let mut command = self.placement.create_command(name, executable);
+                    if node_count > MAX_HUGE_PAGE_NODE_COUNT {
+                        crate::disable_huge_pages(&mut command);
+                    }
                     node.pid = Some(spawn_node(&self.layout, command, name, option)?);
                     node.fault = fault;
                 }

@@ -18,5 +18,5 @@ pub use host::Host;
 pub use nix::sys::signal::Signal;
 pub use placement::Placement;
 pub use ports::reserve_addresses;
-pub use process::{STARTUP_OBSERVATION_TIME, raise_open_file_limit};
+pub use process::{STARTUP_OBSERVATION_TIME, disable_huge_pages, raise_open_file_limit};
 pub use status::Health;

@@ -39,6 +39,12 @@ pub fn raise_open_file_limit() -> nix::Result<()> {
     setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)
 }
 
+/// Makes the process of `command` allocate small pages. Huge ones save a node under load a tenth of its CPU
+/// time, but raise an idle one from 3 to 13 MiB, which matters if many share a machine.
+pub fn disable_huge_pages(command: &mut Command) {
+    command.env("MIMALLOC_ALLOW_THP", "0");
+}
+
 /// Starts a stopped node in its own process group, with `option` for `run`, and returns its pid.
 /// The caller holds the directory's lock.
 pub(crate) fn spawn_node(

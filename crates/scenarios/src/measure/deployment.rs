@@ -26,6 +26,8 @@ use crate::scenario::{Blocked, Nodes};
 
 const TASKSET: &str = "taskset";
 const RELEASE_FILE: &str = "release.json";
+/// More validators save memory instead of CPU time, unlike those of a real deployment.
+const MAX_HUGE_PAGE_VALIDATOR_COUNT: u16 = 200;
 
 /// Dropping this kills the nodes.
 pub struct Deployment<'a> {
@@ -33,6 +35,7 @@ pub struct Deployment<'a> {
     /// `None` on loopback.
     pub network: Option<Network>,
     cores: CoreAllocation,
+    has_huge_pages: bool,
     /// The result of the latest [`Action::CountLagging`].
     pub lagging_node_count: Option<usize>,
     executable: &'a Path,
@@ -52,6 +55,7 @@ impl<'a> Deployment<'a> {
             processes: BTreeMap::new(),
             network: network.transpose()?,
             cores: CoreAllocation::new(options)?,
+            has_huge_pages: devnet.validator_count <= MAX_HUGE_PAGE_VALIDATOR_COUNT,
             lagging_node_count: None,
             executable,
             directory,
@@ -183,6 +187,9 @@ impl<'a> Deployment<'a> {
             Some(network) => network.placement.create_command(node, TASKSET.as_ref()),
             None => Command::new(TASKSET),
         };
+        if !self.has_huge_pages {
+            hinterland_devnet::disable_huge_pages(&mut command);
+        }
         let child = command
             .args(["--cpu-list", &self.cores.format_list(Some(node))])
             .arg(self.executable)

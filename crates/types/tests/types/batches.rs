@@ -30,6 +30,28 @@ fn hash_padded(key_byte: u8, mut bytes: Vec<u8>) -> Hash {
 }
 
 #[test]
+fn digests_computed_for_many_batches_equal_those_of_each_alone() {
+    let fixture = Fixture::default();
+    let create_batch = |(number, trade_count): (usize, usize)| {
+        let create_trade = |index| fixture.create_trade(&format!("{number}-{index}"), 0, 1);
+        fixture.sign_batch(
+            testing::get_utility_name(0),
+            Slot(1),
+            (0..trade_count).map(create_trade).collect(),
+        )
+    };
+    let trade_counts = [3, 0, 127, 128, 1, 500, 90, 90, 7];
+    let batches = Vec::from_iter(trade_counts.into_iter().enumerate().map(create_batch));
+    batches[4].get_digests();
+    Batch::compute_digests(batches.iter().map(|batch| &**batch));
+    for batch in batches {
+        let expected = TradeDigests::new(batch.iter_trades());
+        assert_eq!(batch.get_digests().identities, expected.identities);
+        assert_eq!(batch.get_digests().trades, expected.trades);
+    }
+}
+
+#[test]
 fn decoded_batch_has_the_trades_that_were_encoded() {
     let batch: Batch = borsh::from_slice(&encode(&create_batch(create_trades()))).unwrap();
     assert_eq!(batch.to_content().trades, create_trades());

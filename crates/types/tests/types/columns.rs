@@ -24,6 +24,7 @@ fn count_encoded_bytes(batches: &[Arc<Batch>]) -> usize {
 fn assert_parsed_fields(batches: &[Arc<Batch>]) {
     for batch in batches {
         let parsed: Batch = borsh::from_slice(&encode(batch)).unwrap();
+        Batch::compute_digests([batch, &parsed].into_iter());
         assert_eq!(format!("{batch:?}"), format!("{parsed:?}"));
     }
 }
