@@ -1,6 +1,6 @@
 # Longer chunks and larger groups of signatures
 
-**Neither is in the product.** Chunks still hold 12,000 bytes, and signatures are still verified in groups of 256. Commit `1314b881` has both.
+Chunks now grow to 96,000 bytes on fast streams. [The second attempt](#the-second-attempt) has that decision. The first attempt, commit `1314b881`, was rejected after a faulty measurement.
 
 ## Longer chunks
 
@@ -23,6 +23,29 @@ The second rule ran on a quiet machine with 32 vCPU, alternately with its parent
 
 The rate was a wrong choice: both builds were overloaded, so the runs show how a backlog behaves and not what a chunk costs. The longer chunks did worse in two of three pairs, for an unknown
 reason. Repeat the comparison at about 150,000 trades/s, with each change alone.
+
+## The second attempt
+
+At 200,000 trades/s a chunk held about 130 trades, and the protocol thread took 2.4 µs per trade, although decoding alone takes 0.23. The rest was per chunk: a signature, a wake-up, three reads, and
+a quarter of 14 writes, with the caches lost in between. Three things differ from the first attempt.
+
+| Change | Reason |
+|---|---|
+| The acknowledged rate is divided by the group's validators, not by its members | A relay forwards one in so many chunks to all members, so its link has proven that much more. Four validators get 96,000 bytes from 250,000 trades/s on. Groups of 25 keep 12,000 up to 190,000 trades/s |
+| The limit is 96,000 instead of 48,000 | A batch of 1,000 confirmations takes 32,000 bytes, and a run holds whole batches. A run still expands to at most 384,000 bytes |
+| The shortest flush delay grows with the chunks, from 3 to 24 ms | Each stream otherwise sends about 20 partial chunks in the last 50 ms of a slot, which is as many as its full ones |
+
+`hinterland-scenarios measure --network loopback --validators 4 --archives 2 --pin-validators -- --rate 200000 --duration-s 13 --warm-up-s 4` ran once per build, on an idle AMD EPYC (Zen 3) with 32 vCPU.
+The second build also has the [faster column decoder](column-encoding.md#the-encoder-and-the-decoder-again), which accounts for about 5 ms/s. The first run waited 10 s in all for the host, and the second under 1 s.
+
+| | 12,000 bytes | Up to 96,000 |
+|---|---|---|
+| The protocol thread (ms/s) | 473 | 185 |
+| A validator's cores | 0.87 | 0.56 |
+| All processes' cores | 19.0 | 14.0 |
+| p99 (ms) | 937 | 757 |
+
+Precomputed tables for the stream keys were not built. A signature now takes 0.07 µs per trade, of which they would save a third.
 
 ## Signatures of batches
 

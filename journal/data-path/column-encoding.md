@@ -57,3 +57,25 @@ a trade should take 127 bytes. That sum was not confirmed at 2,000 members and 4
 ## What failed
 
 A test damaged a block by searching the log for the text of a trade id. It found none, and then waited forever for the end of a healthy feed. It now damages the signature.
+
+## The encoder and the decoder again
+
+On two-core validators with 2,000 members at 40,000 trades/s, encoding the block took 36 ms, beside 65 ms of execution, and both precede the vote. Most of it was cache misses: the encoder compared each name
+and each repeated id through a pointer into an earlier batch.
+
+| Change | Effect |
+|---|---|
+| The table of names holds them by value | No read of an earlier batch |
+| A repetition is found by the whole trade digest, which verification has already computed | The second confirmation's bytes are not read. The objection above to a table of whole digests was wrong: it is smaller than the ids and terms that it replaces |
+| Prefetch instructions for the next batches | Their four allocations load while the current batch is encoded |
+| Offsets are packed with 64-bit instead of 128-bit words. Widths of 57 to 63 bits become 64 | Half the time per integer |
+| The decoder checks the characters of ids once per run | Only the alphabet of raw bytes can hold a control character |
+| The digests of small batches are computed together | A batch of 15 trades left most SIMD lanes empty |
+
+The figures are ns per trade in one process, with 2,000 members, blocks of 20,000 trades and random ids, on a busy AMD EPYC (Zen 3). Each is the fastest tenth of the blocks.
+
+| | Before | After |
+|---|---|---|
+| Encoding a block | 399, 408 | 310, 319 |
+| Decoding its runs | 543, 545 | 500, 501 |
+| Digests | 341, 342 | 256, 260 |
