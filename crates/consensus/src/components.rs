@@ -5,7 +5,7 @@ mod messages;
 use std::sync::Arc;
 
 use hinterland_dissemination::{self as data};
-use hinterland_types::{Block, EpochProof, NodeId, SubmissionError};
+use hinterland_types::{Block, EpochProof, NodeId, Role, SubmissionError};
 
 use crate::activation::Activation;
 use crate::context::Context;
@@ -52,8 +52,12 @@ impl Components {
                 epochs::send_start_proof(context, context.chain, peer);
                 context.data.handle_connection(peer);
                 self.fallback.handle_connection(context, replica, peer);
-                if let Some(Leader { proposer: Some(proposer), .. }) = &mut self.leader {
+                if let Some(Leader { proposer: Some(proposer), heartbeats, .. }) = &mut self.leader
+                {
                     proposer.handle_connection(context, replica, peer);
+                    if peer.role == Role::Validator {
+                        heartbeats.add_direct_recipient(context, peer);
+                    }
                 }
                 if let Some(validator) = &self.validator {
                     validator.handle_connection(context, replica, peer);

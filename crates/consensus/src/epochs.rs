@@ -86,7 +86,9 @@ fn find_message_epoch(message: &Message) -> Option<Epoch> {
         Message::FallbackBlock(signed) => signed.header.epoch,
         Message::Item(item) => item.get_epoch(),
         Message::Lock(qc) => qc.data.epoch,
+        Message::SignedHeartbeat { heartbeat, .. } => heartbeat.data.epoch,
         Message::LeaderHeartbeat { .. }
+        | Message::HeartbeatRequest
         | Message::Heartbeat
         | Message::BulkHeartbeat
         | Message::Resume

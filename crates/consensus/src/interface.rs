@@ -7,7 +7,7 @@ use hinterland_dissemination::{Statistics, VerificationReport, VerificationTask}
 use hinterland_types::{
     ArchivedHeights, Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof, Hash,
     Height, NodeId, NodeKeys, NodeStatus, Nonce, PendingChange, ReadinessSignature, Regions,
-    Restore, SafetyRecord, SubmissionError,
+    Restore, SafetyRecord, SubmissionError, TopologyScale,
 };
 
 use crate::{
@@ -23,6 +23,7 @@ pub struct NodeSetup {
     pub node: NodeId,
     pub keys: NodeKeys,
     pub regions: Arc<Regions>,
+    pub topology_scale: TopologyScale,
     /// Unpredictable, and different at every start.
     pub recovery_nonce: Nonce,
     /// The proof of the last stored final block, which the [`crate::Executor`] has restored.

@@ -12,8 +12,8 @@ use hinterland_types::{
 };
 
 use crate::{
-    EndorsedItem, SnapshotPart, SnapshotRequest, SyncItem, SyncKind, SyncProgress, SyncStatus,
-    SyncedBlock,
+    EndorsedItem, SignedHeartbeat, SnapshotPart, SnapshotRequest, SyncItem, SyncKind, SyncProgress,
+    SyncStatus, SyncedBlock,
 };
 
 /// The size at which a [`Message::FinalizedBlocks`] takes no further block.
@@ -108,6 +108,14 @@ pub enum Message {
         change_digest: Hash,
         signature: ReadinessSignature,
     },
+    /// Replaces [`Self::LeaderHeartbeat`] in a large network. With `must_relay`, it is from the leader to a
+    /// validator that passes it to its group.
+    SignedHeartbeat {
+        heartbeat: Arc<SignedHeartbeat>,
+        must_relay: bool,
+    },
+    /// From a validator whose relayed heartbeats are late, to the leader.
+    HeartbeatRequest,
 }
 
 impl Message {
@@ -124,6 +132,8 @@ impl Message {
             | Self::BulkHeartbeat
             | Self::Snapshot { .. } => TrafficClass::Bulk,
             Self::LeaderHeartbeat { .. }
+            | Self::SignedHeartbeat { .. }
+            | Self::HeartbeatRequest
             | Self::Heartbeat
             | Self::BuildRequest(_)
             | Self::FallbackBlock(_)

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use hinterland_dissemination::{self as data, Dissemination, Statistics};
 use hinterland_types::{
     Chain, NodeId, NodeKeys, NodeState, NodeStatus, Nonce, Regions, SubmissionError, Topology,
+    TopologyScale,
 };
 
 use crate::activation::Activation;
@@ -24,6 +25,7 @@ pub struct Node {
     chain: Arc<Chain>,
     timing: Timing,
     regions: Arc<Regions>,
+    topology_scale: TopologyScale,
     topology: Arc<Topology>,
     id: NodeId,
     keys: NodeKeys,
@@ -51,10 +53,11 @@ impl Node {
             recovery_nonce,
             safety_record,
             regions,
+            topology_scale,
             directory,
             ..
         } = setup;
-        let topology = Arc::new(Topology::new(&chain, &regions));
+        let topology = Arc::new(Topology::with_scale(&chain, &regions, topology_scale));
         let data_setup = data::Setup {
             chain: chain.clone(),
             topology: topology.clone(),
@@ -67,13 +70,14 @@ impl Node {
         let fallback = Fallback::new(None, replica.certificates().final_block());
         let archives = Archives::new(keys.network_key.clone());
         let mut node = Self {
-            timing: Timing::new(&chain),
+            timing: Timing::for_topology(&chain, &topology),
             data: Dissemination::new(data_setup, now),
             wake_at: None,
             are_keys_withheld: false,
             membership: Membership::Joining,
             is_halted: false,
             regions,
+            topology_scale,
             topology,
             chain,
             id,
@@ -116,7 +120,7 @@ impl Node {
             .map(Validator::new);
         let leader_key = keys.and_then(|keys| keys.leader_key.clone());
         *fallback = Fallback::new(leader_key.clone(), replica.certificates().final_block());
-        *leader = leader_key.map(Leader::new);
+        *leader = leader_key.map(|key| Leader::new(key, self.recovery_nonce));
         *producer = member.and(self.id.as_producer()).map(|index| {
             let create_producer = || Producer::new(index, self.recovery_nonce, now.monotonic);
             producer.take().unwrap_or_else(create_producer)
@@ -126,8 +130,9 @@ impl Node {
     /// Restarts everything that depends on the set of nodes, beginning with recovery.
     fn enter_epoch(&mut self, now: Time, chain: Chain, actions: &mut Vec<Action>) {
         self.chain = Arc::new(chain);
-        self.timing = Timing::new(&self.chain);
-        self.topology = Arc::new(Topology::new(&self.chain, &self.regions));
+        self.topology =
+            Topology::with_scale(&self.chain, &self.regions, self.topology_scale).into();
+        self.timing = Timing::for_topology(&self.chain, &self.topology);
         self.data.enter_epoch(self.chain.clone(), self.topology.clone());
         self.components.replica.enter_epoch(&self.chain, self.recovery_nonce, now, actions);
         self.components.activation = Activation::default();
@@ -161,7 +166,7 @@ impl Node {
         if let Some(chain) =
             self.chain.adopt_network_delay(self.components.replica.directory().settings())
         {
-            self.timing = Timing::new(&chain);
+            self.timing = Timing::for_topology(&chain, &self.topology);
             self.chain = chain.into();
         }
         self.data.set_time(now);

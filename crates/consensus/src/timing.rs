@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hinterland_types::{Chain, Role};
+use hinterland_types::{Chain, Role, Topology};
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -18,6 +18,9 @@ pub struct Timing {
     pub heartbeat_interval: Duration,
     /// 250 ms without a heartbeat mark a leader or producer as dead.
     pub heartbeat_timeout: Duration,
+    /// In a large network, a validator asks the leader for direct heartbeats after 100 ms without one, which
+    /// leaves `reply_timeout` for the answer. It is `None` where heartbeats are not relayed.
+    pub heartbeat_request_delay: Option<Duration>,
     /// 250 ms between repetitions of an unanswered message.
     pub resend_interval: Duration,
     /// 650 ms for a live producer to deliver: a 450 ms block time and a margin for the network.
@@ -39,6 +42,8 @@ pub struct Timing {
     /// A validator forwards a finality proof once it has been the latest for 10 ms. Where blocks are at
     /// most 100 ms apart it is 200 ms, so that a healthy chain forwards none.
     forwarding_delay: Duration,
+    /// It replaces `forwarding_delay` in a large network: 650 ms, so that a healthy chain forwards none.
+    pub lazy_forwarding_delay: Option<Duration>,
     /// A stall counts against a leader that has led for 1 s.
     pub min_leader_tenure: Duration,
     /// A validator times out for 1.5 s after late certificates or a complaint.
@@ -87,7 +92,16 @@ impl Timing {
     /// The most producers with which a stall ends within `write_refusal_timeout`.
     const MAX_PROMISED_PRODUCER_COUNT: u32 = 7;
 
+    /// Returns the timing of a network that is not large.
     pub fn new(chain: &Chain) -> Self {
+        Self::derive_timeouts(chain, false)
+    }
+
+    pub fn for_topology(chain: &Chain, topology: &Topology) -> Self {
+        Self::derive_timeouts(chain, topology.is_large())
+    }
+
+    fn derive_timeouts(chain: &Chain, is_large: bool) -> Self {
         let parameters = chain.parameters();
         let producer_count = chain.count_nodes(Role::Producer);
         let delay = parameters.network_delay();
@@ -100,6 +114,8 @@ impl Timing {
             network_delay: delay,
             heartbeat_interval: margin.min(ms(250)),
             heartbeat_timeout: 2 * margin + ms(150),
+            // A longer `heartbeat_interval` would leave a relay no time.
+            heartbeat_request_delay: (is_large && margin <= ms(75)).then_some(ms(100)),
             resend_interval: 2 * margin + ms(150),
             producer_timeout: parameters.get_producer_timeout(),
             fallback_build_delay: interval + 2 * margin,
@@ -111,6 +127,8 @@ impl Timing {
             open_step_count: producer_count as u32,
             replay_budget: ms(400),
             forwarding_delay: if turn_count > 1 { ms(200) } else { announcement_delay },
+            lazy_forwarding_delay: (is_large && turn_count == 1)
+                .then(|| parameters.block_interval() + 3 * margin),
             min_leader_tenure: interval + 10 * margin,
             suspicion_duration: 30 * margin,
             late_certificate_delay: 2 * margin + ms(150),
@@ -144,7 +162,8 @@ impl Timing {
     /// A standby waits 2δ for the validators to report a finality proof themselves.
     pub fn get_forwarding_delay(&self, role: Role) -> Duration {
         let round_trip = 2 * self.network_delay * u32::from(role == Role::Producer);
-        self.forwarding_delay.max(round_trip)
+        let lazy_delay = self.lazy_forwarding_delay.filter(|_| role == Role::Validator);
+        lazy_delay.unwrap_or(self.forwarding_delay).max(round_trip)
     }
 
     /// Returns the longest time between two final blocks on a timely network: the previous proof

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{BlockHeader, Parameters, Role};
+use hinterland_types::{BlockHeader, Parameters, ProducerIndex};
 
+use crate::collection::Collector;
 use crate::context::Context;
 use crate::producer::BASE_WINDOW_BYTES;
 use crate::store::ChunkStore;
@@ -24,12 +25,18 @@ pub(crate) struct Acknowledger {
     /// The bytes of all streams that have arrived since then, if a report would differ.
     new_bytes: Option<usize>,
     capacity: ReplayCapacity,
+    pub collector: Collector,
 }
 
 impl Acknowledger {
     pub fn new(parameters: &Parameters) -> Self {
         let capacity = ReplayCapacity { estimate: parameters.base_block_size, recent_overruns: 0 };
-        Self { sent_at: Instant::default(), new_bytes: Some(0), capacity }
+        Self {
+            sent_at: Instant::default(),
+            new_bytes: Some(0),
+            capacity,
+            collector: Collector::default(),
+        }
     }
 
     pub fn record_progress(&mut self, byte_count: usize) {
@@ -44,27 +51,47 @@ impl Acknowledger {
         self.record_progress(0);
     }
 
+    /// Answers a producer that misses this validator's acknowledgements.
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        store: &ChunkStore,
+        producer: ProducerIndex,
+    ) {
+        if self.collector.handle_request(context, producer) {
+            let message = DataMessage::Acknowledgement(self.create_acknowledgement(store));
+            context.send_message(vec![producer.into()], message);
+        }
+    }
+
     pub fn get_deadline(&self, context: &Context) -> Instant {
+        let report_at = self.get_report_time(context);
+        self.collector.get_deadline().map_or(report_at, |flush_at| flush_at.min(report_at))
+    }
+
+    /// The collector's delay is a part of each delay, so producers get a report no later than a direct one.
+    fn get_report_time(&self, context: &Context) -> Instant {
         let period = context.get_acknowledgement_period();
         let delay = match self.new_bytes {
             Some(byte_count) if byte_count >= BASE_WINDOW_BYTES / 2 => period,
             Some(_) => MAX_ACKNOWLEDGEMENT_DELAY,
             None => REPETITION_INTERVAL,
         };
-        self.sent_at + delay.max(period)
+        self.sent_at + (delay.max(period) - context.get_collection_delay())
     }
 
     pub fn send_if_due(&mut self, context: &mut Context, store: &ChunkStore) {
-        if context.now() < self.get_deadline(context) {
-            return;
+        if context.now() >= self.get_report_time(context) {
+            self.sent_at = context.now();
+            self.new_bytes = None;
+            self.collector.send_acknowledgement(context, self.create_acknowledgement(store));
         }
-        self.sent_at = context.now();
-        self.new_bytes = None;
+        self.collector.flush_if_due(context);
+    }
+
+    fn create_acknowledgement(&self, store: &ChunkStore) -> Arc<Acknowledgement> {
         let positions = store.streams.iter().map(|(&id, stream)| (id, stream.position)).collect();
-        let acknowledgement =
-            Acknowledgement { positions, replay_capacity: self.capacity.estimate };
-        let producers = context.chain.iter_node_ids(Role::Producer).collect();
-        context.send_message(producers, DataMessage::Acknowledgement(Arc::new(acknowledgement)));
+        Arc::new(Acknowledgement { positions, replay_capacity: self.capacity.estimate })
     }
 }
 

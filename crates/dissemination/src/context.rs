@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::{Instant, Time};
-use hinterland_types::{Block, Chain, Directory, Draft, NodeId, Role, Topology};
+use hinterland_types::{Block, Chain, Directory, Draft, Hash, NodeId, Role, Topology};
 
 use crate::lag::LagTracker;
+use crate::shared_keys::SharedKeys;
 use crate::{Counters, DataMessage, Lag, VerificationTask};
 
 #[derive(Debug, Clone)]
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     peers: Vec<NodeId>,
     group_peers: Vec<NodeId>,
     pub lags: LagTracker,
+    pub keys: SharedKeys,
     pub time: Time,
     pub outputs: VecDeque<Output>,
     pub counters: Counters,
@@ -48,6 +50,7 @@ impl Context {
         topology: Arc<Topology>,
         directory: Arc<Directory>,
         node: NodeId,
+        key_seed: Hash,
         time: Time,
     ) -> Self {
         Self {
@@ -58,6 +61,7 @@ impl Context {
             peers: Vec::new(),
             group_peers: Vec::new(),
             lags: LagTracker::default(),
+            keys: SharedKeys::new(key_seed),
             time,
             outputs: VecDeque::new(),
             counters: Counters::default(),
@@ -93,10 +97,15 @@ impl Context {
     }
 
     /// Returns the least time between two acknowledgements of a validator. It keeps a producer's
-    /// load at 4,000 messages/s.
+    /// load at about 4,000 per second.
     pub fn get_acknowledgement_period(&self) -> Duration {
         let validator_count = self.chain.count_nodes(Role::Validator) as u32;
         Duration::from_millis(50).max(Duration::from_micros(250) * validator_count)
+    }
+
+    /// Returns the part of the acknowledgement period for which a collector holds an acknowledgement.
+    pub fn get_collection_delay(&self) -> Duration {
+        self.get_acknowledgement_period() / 4 * u32::from(self.topology.is_large())
     }
 
     /// Returns the block interval, or the default 500 ms if it is shorter.

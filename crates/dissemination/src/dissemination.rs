@@ -12,6 +12,7 @@ use hinterland_types::{
 
 use crate::acknowledgement::Acknowledger;
 use crate::assembly::{Assembler, MAX_PENDING_REQUESTS, REPAIR_SPAN};
+use crate::collection::{Collector, TagVerifier};
 use crate::context::Context;
 use crate::fetcher::{Demand, Fetcher};
 use crate::producer::Producer;
@@ -21,7 +22,7 @@ use crate::store::ChunkStore;
 use crate::verification::Verifier;
 use crate::{
     BlockKey, Chunk, ChunkId, DataError, DataMessage, Item, Lag, Manifest, Output, RelayDuty,
-    SignedChunkHeader, Statistics, StreamStatistics, VerificationReport,
+    SignedChunkHeader, Statistics, StreamStatistics, TaggedAcknowledgement, VerificationReport,
 };
 
 const CLEANUP_INTERVAL: Duration = Duration::from_millis(250);
@@ -60,6 +61,7 @@ pub struct Dissemination {
     fetcher: Fetcher,
     server: Server,
     acknowledger: Option<Acknowledger>,
+    tag_verifier: TagVerifier,
     producer: Option<Producer>,
     /// The producer removes their batches at the next event, so that the receipts do not wait for that.
     final_blocks: Vec<Arc<Block>>,
@@ -81,10 +83,18 @@ impl Dissemination {
             fetcher: Fetcher::new(derive_seed("hinterland/peer-selection")),
             server: Server::default(),
             acknowledger: node.as_validator().map(|_| Acknowledger::new(chain.parameters())),
+            tag_verifier: TagVerifier::default(),
             producer: node.as_producer().map(create_producer),
             final_blocks: Vec::new(),
             cleanup_at: Instant::default(),
-            context: Context::new(chain, topology, directory, node, time),
+            context: Context::new(
+                chain,
+                topology,
+                directory,
+                node,
+                derive_seed("hinterland/key-seed"),
+                time,
+            ),
         }
     }
 
@@ -119,6 +129,9 @@ impl Dissemination {
         if let Some(producer) = &self.producer {
             producer.send_status(&mut self.context, vec![peer]);
         }
+        if let (Some(_), Some(producer)) = (&self.acknowledger, peer.as_producer()) {
+            Collector::send_key(&mut self.context, producer);
+        }
     }
 
     pub fn handle_disconnection(&mut self, peer: NodeId) {
@@ -134,7 +147,12 @@ impl Dissemination {
     ) -> Result<(), DataError> {
         let Self { context, store, assembler, fetcher, .. } = self;
         let now = context.now();
-        if !matches!(message, DataMessage::Acknowledgement(_) | DataMessage::Request(_)) {
+        if !matches!(
+            message,
+            DataMessage::Acknowledgement(_)
+                | DataMessage::TaggedAcknowledgements(_)
+                | DataMessage::Request(_)
+        ) {
             fetcher.schedule_pass();
         }
         match message {
@@ -154,6 +172,21 @@ impl Dissemination {
             DataMessage::Acknowledgement(acknowledgement) => {
                 if let (Some(producer), Role::Validator) = (&mut self.producer, sender.role) {
                     producer.handle_acknowledgement(now, store, sender, &acknowledgement);
+                }
+            }
+            DataMessage::SharedKey(key) => {
+                if self.producer.is_some() && sender.role == Role::Validator {
+                    self.tag_verifier.handle_key(context, sender, key);
+                }
+            }
+            DataMessage::TaggedAcknowledgements(list) => list
+                .into_iter()
+                .for_each(|tagged| self.handle_tagged_acknowledgement(sender, tagged)),
+            DataMessage::AcknowledgementRequest => {
+                if let (Some(acknowledger), Some(producer)) =
+                    (&mut self.acknowledger, sender.as_producer())
+                {
+                    acknowledger.handle_request(context, store, producer);
                 }
             }
             DataMessage::Manifest(manifest) => {
@@ -184,6 +217,26 @@ impl Dissemination {
             }
         }
         Ok(())
+    }
+
+    fn handle_tagged_acknowledgement(
+        &mut self,
+        sender: NodeId,
+        tagged: Arc<TaggedAcknowledgement>,
+    ) {
+        let Self { context, store, .. } = self;
+        if let Some(acknowledger) = &mut self.acknowledger {
+            acknowledger.collector.collect_acknowledgement(context, sender, tagged);
+        } else if let Some(producer) = &mut self.producer
+            && self.tag_verifier.verify_acknowledgement(context, &tagged)
+        {
+            producer.handle_acknowledgement(
+                context.now(),
+                store,
+                tagged.validator,
+                &tagged.acknowledgement,
+            );
+        }
     }
 
     fn handle_chunk(
@@ -395,7 +448,7 @@ impl Dissemination {
             self.verifier.get_deadline(),
             self.fetcher.get_deadline(),
             self.acknowledger.as_ref().map(|acknowledger| acknowledger.get_deadline(&self.context)),
-            self.producer.as_ref().map(|producer| producer.get_deadline(now)),
+            self.producer.as_ref().map(|producer| producer.get_deadline(&self.context)),
         ];
         deadlines.into_iter().flatten().fold(now + CLEANUP_INTERVAL * 4, Instant::min)
     }

@@ -8,8 +8,10 @@
 //! |---|---|
 //! | `producer` | Admits batches, sends them as a stream under flow control, and selects a block's batches |
 //! | `store` | Holds the chunks of every stream, within a memory limit |
-//! | `relay` | Forwards and announces chunks within a relay group |
+//! | `relay` | Forwards and announces chunks within a relay group and a row |
 //! | `acknowledgement` | Reports a validator's positions and replay capacity to the producers |
+//! | `collection` | Carries a group's acknowledgements in one message, in a large network |
+//! | `shared_keys` | Authenticates what a producer and a validator exchange through another validator |
 //! | `verification` | Verifies batches before their block arrives |
 //! | `assembly` | Completes blocks from manifests and payload indexes |
 //! | `lag` | Spares the nodes that are catching up the relaying, or the streams |
@@ -25,6 +27,7 @@
 mod acknowledgement;
 mod assembly;
 mod chunk;
+mod collection;
 mod compression;
 mod context;
 mod dissemination;
@@ -36,6 +39,7 @@ mod producer;
 mod relay;
 mod reordering;
 mod server;
+mod shared_keys;
 mod statistics;
 mod store;
 #[cfg(any(test, feature = "testing"))]
@@ -50,5 +54,6 @@ pub use dissemination::{Dissemination, Setup, SlotStatus};
 pub use lag::Lag;
 pub use manifest::*;
 pub use message::*;
+pub use shared_keys::Tag;
 pub use statistics::*;
 pub use verification::{VerificationReport, VerificationTask};

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{Batch, BlockId, Height, ProducerIndex};
+use hinterland_types::{Batch, BlockId, Hash, Height, NodeId, ProducerIndex};
 
-use crate::{Chunk, ChunkId, Lag, Manifest, PayloadIndex, SignedChunkHeader, StreamId};
+use crate::{Chunk, ChunkId, Lag, Manifest, PayloadIndex, SignedChunkHeader, StreamId, Tag};
 
 /// Orders blocks by height, so that a parent precedes its children.
 pub type BlockKey = (Height, BlockId);
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DataMessage {
-    /// From a producer to every node, on connecting and periodically.
+    /// From a producer to every node on connecting, and periodically to those that may lack chunks.
     StreamStatus(StreamStatus),
     /// From its producer to two relays per group, from a relay to its group, or after a `Request`.
     Chunk(Arc<Chunk>, RelayDuty),
@@ -32,6 +32,12 @@ pub enum DataMessage {
     Draft(Arc<Manifest>),
     /// From a node that is catching up or has just caught up, to its group and the producers.
     LagNotice(Lag),
+    /// From a validator of a large network to a producer. It is the secret key of their tags.
+    SharedKey(Hash),
+    /// From a validator to its group's collector, and from that to every producer.
+    TaggedAcknowledgements(Vec<Arc<TaggedAcknowledgement>>),
+    /// From a producer to a validator whose collected acknowledgement is overdue.
+    AcknowledgementRequest,
 }
 
 /// How the transport queues a message.
@@ -54,6 +60,9 @@ impl DataMessage {
             Self::StreamStatus(_)
             | Self::Announcement(_)
             | Self::Acknowledgement(_)
+            | Self::SharedKey(_)
+            | Self::TaggedAcknowledgements(_)
+            | Self::AcknowledgementRequest
             | Self::Manifest(_)
             | Self::Draft(_)
             | Self::LagNotice(_)
@@ -73,7 +82,7 @@ pub struct StreamStatus {
 }
 
 /// What a validator does with a chunk that comes directly from its producer.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RelayDuty {
     None,
     Forward,
@@ -81,6 +90,36 @@ pub enum RelayDuty {
     Announce,
     /// Nothing, because the chunk answers or anticipates a request.
     Repair,
+    /// Passes the chunk to the listed members of its row. It and they then do the task in their groups.
+    Row(RelayTask, Vec<(NodeId, Tag)>),
+    /// From the first member of the row, with the producer's tag for the recipient.
+    Delegated(RelayTask, Tag),
+}
+
+/// What a relay does for its group: [`RelayDuty::Forward`] or [`RelayDuty::Announce`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RelayTask {
+    Forward,
+    Announce,
+}
+
+impl From<RelayTask> for RelayDuty {
+    fn from(task: RelayTask) -> Self {
+        match task {
+            RelayTask::Forward => Self::Forward,
+            RelayTask::Announce => Self::Announce,
+        }
+    }
+}
+
+/// An acknowledgement that a collector can drop or delay, but neither change nor repeat.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TaggedAcknowledgement {
+    pub validator: NodeId,
+    /// Rises with each acknowledgement under one key.
+    pub sequence: u64,
+    pub acknowledgement: Arc<Acknowledgement>,
+    pub tags: Vec<(ProducerIndex, Tag)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

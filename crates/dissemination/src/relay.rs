@@ -2,17 +2,21 @@
 //!
 //! A producer sends each chunk to two members. The first forwards it. The second only announces it,
 //! and only if the first one's copy is late, so a loss costs a request and no second copy.
+//!
+//! In a large network the producer sends a chunk to two *rows* per region instead. The first member of a row
+//! passes it to the others, which are the relays of their groups.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{NodeId, Role};
+use hinterland_types::{MAX_ROW_LENGTH, NodeId, Role};
 
 use crate::context::Context;
+use crate::shared_keys::Statement;
 use crate::store::{ChunkStore, StoredChunk};
-use crate::{ChunkId, DataMessage, RelayDuty};
+use crate::{ChunkId, DataMessage, RelayDuty, RelayTask};
 
 #[derive(Default)]
 pub(crate) struct Relay {
@@ -30,16 +34,15 @@ impl Relay {
         announcement_delay: Duration,
     ) {
         let id = stored.chunk.id();
-        let is_relay = sender == id.stream.producer.into() && context.node.role == Role::Validator;
-        match duty {
+        match accept_duty(context, stored, sender, duty) {
             // A faulty first relay may have forwarded the chunk to this node alone.
-            RelayDuty::Announce if is_relay && !stored.is_second_relay => {
+            Some(RelayTask::Announce) if !stored.is_second_relay => {
                 stored.is_second_relay = true;
                 self.announcements.insert((stored.arrived_at + announcement_delay, id));
                 send_to_next_primary(context, stored);
             }
             _ if stored.is_relayed => {}
-            RelayDuty::Forward if is_relay => {
+            Some(RelayTask::Forward) => {
                 stored.is_relayed = true;
                 context.counters.forwarded_chunk_count += 1;
                 send_to_group(
@@ -72,6 +75,39 @@ impl Relay {
                 None => {}
             }
             self.announcements.pop_first();
+        }
+    }
+}
+
+/// Returns the task that the producer has given this validator, and passes the chunk on in its row.
+fn accept_duty(
+    context: &mut Context,
+    stored: &mut StoredChunk,
+    sender: NodeId,
+    duty: RelayDuty,
+) -> Option<RelayTask> {
+    let id = stored.chunk.id();
+    let producer = id.stream.producer.into();
+    context.node.as_validator()?;
+    match duty {
+        // Without the tag, faulty members of rows could make every validator forward every chunk.
+        RelayDuty::Delegated(task, tag) => {
+            let expected_tag = context.keys.compute_tag(producer, &Statement::Delegation(id, task));
+            (expected_tag == Some(tag)).then_some(task)
+        }
+        _ if sender != producer => None,
+        RelayDuty::None | RelayDuty::Repair => None,
+        RelayDuty::Forward => Some(RelayTask::Forward),
+        RelayDuty::Announce => Some(RelayTask::Announce),
+        RelayDuty::Row(task, members) => {
+            if !std::mem::replace(&mut stored.is_passed_to_row, true) {
+                for (member, tag) in members.into_iter().take(MAX_ROW_LENGTH) {
+                    let message =
+                        DataMessage::Chunk(stored.chunk.clone(), RelayDuty::Delegated(task, tag));
+                    context.send_message(vec![member], message);
+                }
+            }
+            Some(task)
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::{Chunk, ChunkId, MAX_RUN_BYTES, Position, StreamId, StreamStatus};
 
 /// The current stream of a producer, and the one before its restart.
-const MAX_STREAMS_PER_PRODUCER: usize = 2;
+pub(crate) const MAX_STREAMS_PER_PRODUCER: usize = 2;
 /// The least age at which a chunk that is no longer needed is dropped. Until then it serves the
 /// nodes that lag.
 const RETENTION_TIME: Duration = Duration::from_secs(1);
@@ -46,6 +46,8 @@ pub(crate) struct StoredChunk {
     pub is_relayed: bool,
     /// Whether the producer has made this node the second relay. A repetition must cause no further copy.
     pub is_second_relay: bool,
+    /// Likewise for the first member of a row.
+    pub is_passed_to_row: bool,
 }
 
 impl StoredChunk {
@@ -205,6 +207,7 @@ impl ChunkStore {
             was_requested: false,
             is_relayed: false,
             is_second_relay: false,
+            is_passed_to_row: false,
             chunk,
         };
         stream.memory_bytes += stored.memory_bytes;

@@ -97,6 +97,7 @@ impl<'a> Startup<'a> {
             chain: chain.clone(),
             node: config.node,
             regions: Arc::new(config.regions.clone()),
+            topology_scale: Default::default(),
             keys: keys.clone(),
             compresses_runs: true,
             is_rolled_back: watermark.is_rolled_back(),

@@ -90,7 +90,7 @@ impl Cluster {
         }
         let regions = Arc::new(config.create_regions());
         let mut cluster = Self {
-            topology: Topology::new(&fixture.chain, &regions),
+            topology: Topology::with_scale(&fixture.chain, &regions, config.topology_scale),
             regions,
             min_network_delay_ms: 1,
             random: Random::seed_from_u64(config.seed),

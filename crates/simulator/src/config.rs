@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hinterland_consensus::Fault;
 use hinterland_types::testing::{Fixture, FixtureConfig};
-use hinterland_types::{Chain, NodeId, Parameters, Regions, Role, encode};
+use hinterland_types::{Chain, NodeId, Parameters, Regions, Role, TopologyScale, encode};
 
 use crate::scheme::InsecureScheme;
 
@@ -73,6 +73,7 @@ pub struct ClusterConfig {
     pub region_count: u16,
     /// The one-way delay between two regions, beyond that of `link`.
     pub region_delay: Duration,
+    pub topology_scale: TopologyScale,
     /// The number of utilities.
     pub participant_count: u16,
     pub block_interval_ms: u16,
@@ -119,6 +120,7 @@ impl Default for ClusterConfig {
             archive_count: 0,
             region_count: 1,
             region_delay: Duration::ZERO,
+            topology_scale: TopologyScale::default(),
             participant_count: LOAD_PARTICIPANT_COUNT,
             block_interval_ms: 500,
             parameters: Parameters::default(),

@@ -43,6 +43,7 @@ impl Cluster {
             chain: chain.clone(),
             node: host.id.node,
             regions: self.regions.clone(),
+            topology_scale: self.config.topology_scale,
             keys,
             compresses_runs: self.config.compresses_runs,
             is_rolled_back: host.is_rolled_back,

@@ -7,7 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use hinterland_consensus::Fault;
-use hinterland_types::{Height, NodeId, Role};
+use hinterland_types::{Height, NodeId, Role, TopologyScale};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
@@ -31,6 +31,9 @@ const PRUNING_SEED_PERIOD: u64 = 9;
 const COMPRESSION_SEED_PERIOD: u64 = 17;
 /// The seeds without a market that have one of these remainders modulo 19 restore the whole network.
 const RESTORE_SEED_REMAINDERS: [u64; 4] = [1, 2, 4, 6];
+/// Four seeds in this many follow the rules of a large network, with groups of `SMALL_GROUP_SIZE`.
+const LARGE_NETWORK_SEED_PERIOD: u64 = 23;
+const SMALL_GROUP_SIZE: usize = 4;
 /// A market stops after this many trades, which bounds the cost of a schedule and of its healed phase.
 const MAX_MARKET_TRADE_COUNT: usize = 20_000;
 
@@ -178,6 +181,9 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
         config.archive_count = 2;
         config.retention_blocks =
             config.snapshot_threshold.map(|threshold| threshold * (1 + seed % 2));
+    }
+    if seed % LARGE_NETWORK_SEED_PERIOD < 4 {
+        config.topology_scale = TopologyScale { group_size: SMALL_GROUP_SIZE, min_large_count: 0 };
     }
     if seed % 5 < 2 {
         config.region_count = 2 + (seed / 5 % 3) as u16;

@@ -86,8 +86,13 @@ fn describe_message(message: &Message) -> Option<String> {
     Some(match message {
         Message::Heartbeat
         | Message::BulkHeartbeat
+        | Message::SignedHeartbeat { .. }
         | Message::LeaderHeartbeat { handback_term: None, .. } => return None,
-        Message::Data(DataMessage::Acknowledgement(_) | DataMessage::StreamStatus(_)) => {
+        Message::Data(
+            DataMessage::Acknowledgement(_)
+            | DataMessage::TaggedAcknowledgements(_)
+            | DataMessage::StreamStatus(_),
+        ) => {
             return None;
         }
         Message::Data(DataMessage::Chunk(chunk, duty)) => {

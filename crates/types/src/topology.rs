@@ -1,13 +1,30 @@
 //! The regions and relay groups of an epoch, and which nodes connect to each other.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Chain, NodeId, Role};
 
-/// The number of validators that a relay group has about.
-const TARGET_GROUP_SIZE: usize = 25;
+/// The most groups that a row spans. Its first member takes 1 ms per full chunk and group at 100 Mbit/s.
+pub const MAX_ROW_LENGTH: usize = 12;
+
+/// The sizes from which a topology is derived. Only tests change them, to reach a large network's rules
+/// with few validators.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct TopologyScale {
+    /// The number of validators that a relay group has about.
+    pub group_size: usize,
+    /// The number of validators from which a network is large.
+    pub min_large_count: usize,
+}
+
+impl Default for TopologyScale {
+    fn default() -> Self {
+        Self { group_size: 25, min_large_count: 300 }
+    }
+}
 
 /// The nodes of each region, from a node's configuration. The nodes that no region lists form one
 /// more region. Only speed depends on the labels, and on all nodes having the same ones.
@@ -38,6 +55,8 @@ pub struct RelayGroup {
     pub validators: Vec<NodeId>,
     /// The nodes of other roles that receive through the group.
     pub listeners: Vec<NodeId>,
+    /// The indexes of the groups that the rows of its validators span.
+    row_group_indexes: Range<usize>,
 }
 
 impl RelayGroup {
@@ -52,10 +71,15 @@ pub struct Topology {
     region_indexes: BTreeMap<NodeId, usize>,
     groups: Vec<RelayGroup>,
     group_indexes: BTreeMap<NodeId, usize>,
+    is_large: bool,
 }
 
 impl Topology {
     pub fn new(chain: &Chain, regions: &Regions) -> Self {
+        Self::with_scale(chain, regions, TopologyScale::default())
+    }
+
+    pub fn with_scale(chain: &Chain, regions: &Regions, scale: TopologyScale) -> Self {
         let labels = regions.0.values().enumerate();
         let labels = labels.flat_map(|(index, nodes)| nodes.iter().map(move |&node| (node, index)));
         let mut topology = Self {
@@ -63,6 +87,7 @@ impl Topology {
             region_indexes: labels.collect(),
             groups: Vec::new(),
             group_indexes: BTreeMap::new(),
+            is_large: chain.count_nodes(Role::Validator) >= scale.min_large_count,
         };
         let mut members_by_region = BTreeMap::<_, RelayGroup>::new();
         for (node, _) in chain.nodes().iter() {
@@ -73,14 +98,14 @@ impl Topology {
             }
         }
         let mut remote_listeners = Vec::new();
-        for RelayGroup { validators, listeners } in members_by_region.into_values() {
+        for RelayGroup { validators, listeners, .. } in members_by_region.into_values() {
             if validators.is_empty() {
                 remote_listeners.extend(listeners);
                 continue;
             }
             let first_index = topology.groups.len();
-            let count = ((validators.len() + TARGET_GROUP_SIZE / 2) / TARGET_GROUP_SIZE).max(1);
-            topology.groups.resize(first_index + count, RelayGroup::default());
+            let count = ((validators.len() + scale.group_size / 2) / scale.group_size).max(1);
+            topology.add_groups(count);
             topology.distribute_nodes(validators, first_index);
             topology.distribute_nodes(listeners, first_index);
         }
@@ -88,11 +113,23 @@ impl Topology {
         topology
     }
 
+    /// Adds the `count` empty groups of one region.
+    fn add_groups(&mut self, count: usize) {
+        let end_index = self.groups.len() + count;
+        let max_length = if self.is_large { MAX_ROW_LENGTH } else { 1 };
+        let row_length = count.div_ceil(count.div_ceil(max_length));
+        for first_index in (self.groups.len()..end_index).step_by(row_length) {
+            let row_group_indexes = first_index..end_index.min(first_index + row_length);
+            let new_length = row_group_indexes.end;
+            self.groups.resize(new_length, RelayGroup { row_group_indexes, ..Default::default() });
+        }
+    }
+
     /// Adds `nodes` in turn to the groups from `first_index`. Consecutive nodes tend to share an
     /// operator and a site, so they are in different groups.
     fn distribute_nodes(&mut self, nodes: Vec<NodeId>, first_index: usize) {
         for (node, index) in nodes.into_iter().zip((first_index..self.groups.len()).cycle()) {
-            let RelayGroup { validators, listeners } = &mut self.groups[index];
+            let RelayGroup { validators, listeners, .. } = &mut self.groups[index];
             if node.role == Role::Validator { validators } else { listeners }.push(node);
             self.group_indexes.insert(node, index);
         }
@@ -101,6 +138,24 @@ impl Topology {
     /// Returns a number that the nodes of one region share, or `None` for an unlabelled node.
     pub fn find_region(&self, node: NodeId) -> Option<usize> {
         self.region_indexes.get(&node).copied()
+    }
+
+    /// Returns whether the groups also carry the periodic messages, and rows the chunks between groups.
+    pub fn is_large(&self) -> bool {
+        self.is_large
+    }
+
+    /// Iterates over the *row* of `validator`, with the index of each member's group. A row is the
+    /// validators at one index of several groups of a region. Unless the network is large, it has one member.
+    pub fn iter_row(&self, validator: NodeId) -> impl Iterator<Item = (usize, NodeId)> {
+        let row = self.find_group(validator).and_then(|group| {
+            let index = group.validators.binary_search(&validator).ok()?;
+            let find_member = move |group_index: usize| {
+                Some((group_index, *self.groups[group_index].validators.get(index)?))
+            };
+            Some(group.row_group_indexes.clone().filter_map(find_member))
+        });
+        row.into_iter().flatten()
     }
 
     pub fn groups(&self) -> &[RelayGroup] {
@@ -118,7 +173,7 @@ impl Topology {
     }
 
     /// Returns whether two nodes keep a connection. Leaders and producers connect to every node, and
-    /// so do archives, which alone hold the pruned blocks. The members of a group connect to each
+    /// so do archives, which alone hold the pruned blocks. The members of a group or a row connect to each
     /// other. A validator also connects to its two neighbours by index on each side, so that
     /// catch-up does not load the producers.
     pub fn are_peers(&self, first: NodeId, second: NodeId) -> bool {
@@ -131,6 +186,7 @@ impl Topology {
             _ if self.share_group(first, second) => true,
             (Role::Validator, Role::Validator) => {
                 distance.min(validator_count - distance) <= NEIGHBOUR_DISTANCE
+                    || self.iter_row(first).any(|(_, member)| member == second)
             }
             _ => true,
         }
@@ -141,6 +197,26 @@ impl Topology {
 mod tests {
     use super::*;
     use crate::testing::{Fixture, FixtureConfig};
+
+    #[test]
+    fn rows_of_a_large_network_divide_the_groups_of_a_region_evenly() {
+        let config = FixtureConfig { validator_count: 53, ..Default::default() };
+        let chain = Fixture::new(&config).chain;
+        let list_row = |min_large_count, index| {
+            let scale = TopologyScale { group_size: 4, min_large_count };
+            let topology = Topology::with_scale(&chain, &Regions::default(), scale);
+            let validator = NodeId::new(Role::Validator, index);
+            let row = Vec::from_iter(topology.iter_row(validator).map(|(_, member)| member));
+            assert!(
+                row.iter().all(|&peer| peer == validator || topology.are_peers(validator, peer))
+            );
+            Vec::from_iter(row.iter().map(|member| member.index))
+        };
+        assert_eq!(list_row(53, 14), Vec::from_iter(13..20));
+        assert_eq!(list_row(53, 20), Vec::from_iter(20..26));
+        assert_eq!(list_row(53, 52), [52]);
+        assert_eq!(list_row(54, 14), [14]);
+    }
 
     #[test]
     fn every_validator_is_a_peer_of_every_archive() {

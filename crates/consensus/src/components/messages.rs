@@ -65,11 +65,19 @@ impl Components {
             | Message::Status(_)
             | Message::Heartbeat
             | Message::BulkHeartbeat
+            | Message::HeartbeatRequest
             | Message::RecoveryRequest(_) => self.route_to_leader(context, sender, message)?,
             Message::LeaderHeartbeat { .. }
             | Message::TimeoutJoin(_)
             | Message::Complaint
             | Message::StatusRequest { .. } => self.route_to_validator(context, sender, message)?,
+            Message::SignedHeartbeat { heartbeat, must_relay } => {
+                if let Some(validator) = validator {
+                    validator
+                        .monitor
+                        .handle_signed_heartbeat(context, sender, heartbeat, must_relay)?;
+                }
+            }
             Message::ArchiveStatus(status, signature) => {
                 archives.handle_status(context, status, signature)?;
             }
@@ -128,7 +136,7 @@ impl Components {
             }
             Message::Progress(progress) => {
                 replica.certificates_mut().merge(context.chain, &progress)?;
-                fallback.forwarder.handle_progress(sender, &progress);
+                fallback.forwarder.handle_progress(context, sender, &progress);
                 fallback.resume.handle_progress(sender);
             }
             Message::ProgressRequest { finalized_height } => {
@@ -149,7 +157,8 @@ impl Components {
         message: Message,
     ) -> Result<(), PeerError> {
         let Self { replica, leader: Some(leader), .. } = self else { return Ok(()) };
-        let Leader { proposer, votes, timeouts, statuses, suspects, detector, .. } = leader;
+        let Leader { proposer, votes, timeouts, statuses, suspects, detector, heartbeats, .. } =
+            leader;
         match (message, sender.as_validator()) {
             (Message::Vote(vote), Some(signer)) => {
                 let certificates = replica.certificates();
@@ -173,6 +182,9 @@ impl Components {
             }
             (Message::Heartbeat | Message::BulkHeartbeat, _) if sender.role.can_lead() => {
                 detector.handle_heartbeat(context, sender);
+            }
+            (Message::HeartbeatRequest, Some(_)) => {
+                heartbeats.add_direct_recipient(context, sender)
             }
             (Message::RecoveryRequest(nonce), _) => statuses.handle_request(sender, nonce),
             _ => {}

@@ -7,7 +7,7 @@ use hinterland_types::{Height, NodeId, Role, Term, View};
 
 use crate::context::Context;
 use crate::replica::{Certificates, Replica};
-use crate::{Message, Progress};
+use crate::{Instant, Message, Progress};
 
 #[derive(Default)]
 pub(crate) struct Forwarder {
@@ -16,11 +16,33 @@ pub(crate) struct Forwarder {
     final_height: Height,
     /// The final height that each peer has last sent. A false one deprives only its sender.
     reported_heights: BTreeMap<NodeId, Height>,
+    /// The greatest final height that a validator has sent, and when the first one has.
+    first_report: (Height, Instant),
 }
 
 impl Forwarder {
-    pub fn handle_progress(&mut self, sender: NodeId, progress: &Progress) {
-        self.reported_heights.insert(sender, progress.get_final_height());
+    pub fn handle_progress(&mut self, context: &Context, sender: NodeId, progress: &Progress) {
+        let height = progress.get_final_height();
+        self.reported_heights.insert(sender, height);
+        if sender.role == Role::Validator && height > self.first_report.0 {
+            self.first_report = (height, context.now.monotonic);
+        }
+    }
+
+    /// Returns when the proof of `final_height` is forwarded. In a large network a standby's wait begins with
+    /// the first report of a validator, or else when those are due.
+    fn get_deadline(&self, context: &Context, replica: &Replica, final_height: Height) -> Instant {
+        let role = context.node.role;
+        let mut start = replica.progress_at();
+        if let (Some(lazy_delay), Role::Producer) = (context.timing.lazy_forwarding_delay, role) {
+            start = match self.first_report {
+                (height, reported_at) if height >= final_height => {
+                    reported_at.min(start + lazy_delay)
+                }
+                _ => start + lazy_delay,
+            };
+        }
+        start + context.timing.get_forwarding_delay(role)
     }
 
     /// A standby waits a round trip longer than the validators. On a healthy chain all of them have
@@ -32,11 +54,12 @@ impl Forwarder {
         let terms = (term, certificates.regular_term(), qcs.map(|qc| qc.view()).collect());
         let final_height = certificates.final_block().height;
         let has_new_proof = final_height != self.final_height;
-        let delay = context.timing.get_forwarding_delay(context.node.role);
         let recipients = if terms != self.terms || (has_new_proof && term.is_attempt()) {
             let peers = context.connected_peers.iter().copied();
             peers.filter(|&peer| is_forwarded_to(context, peer)).collect()
-        } else if has_new_proof && context.poll_deadline(replica.progress_at() + delay) {
+        } else if has_new_proof
+            && context.poll_deadline(self.get_deadline(context, replica, final_height))
+        {
             let mut peers = super::list_counterparts(context);
             peers.retain(|peer| self.reported_heights.get(peer) < Some(&final_height));
             peers

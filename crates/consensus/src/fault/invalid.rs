@@ -127,7 +127,7 @@ impl Behaviour for Invalid {
                     chunk.signed.clone(),
                     chunk.payload.iter().skip(1).copied().collect(),
                 );
-                vec![Message::Data(DataMessage::Chunk(truncated.into(), *duty))]
+                vec![Message::Data(DataMessage::Chunk(truncated.into(), duty.clone()))]
             }
             Message::Vote(vote) => vec![corrupt_vote(context, vote.data); 2],
             _ => vec![message],

@@ -13,6 +13,7 @@ impl Behaviour for Mute {
         if let Message::Heartbeat
         | Message::BulkHeartbeat
         | Message::LeaderHeartbeat { .. }
+        | Message::SignedHeartbeat { .. }
         | Message::Readiness { .. }
         | Message::RecoveryRequest { .. }
         | Message::ProgressRequest { .. }

@@ -5,18 +5,20 @@ mod announcer;
 mod collector;
 mod failure_detector;
 mod handback;
+mod heartbeats;
 mod proposer;
 mod scheduler;
 mod statuses;
 mod timeouts;
 mod votes;
 
-use hinterland_types::{Role, SigningKey};
+use hinterland_types::{Nonce, Role, SigningKey};
 
 use self::announcer::Announcer;
 use self::collector::Suspects;
 use self::failure_detector::FailureDetector;
 use self::handback::Handback;
+use self::heartbeats::HeartbeatSender;
 use self::proposer::{Inputs, Proposer};
 use self::statuses::StatusAggregator;
 use self::timeouts::TimeoutAggregator;
@@ -28,6 +30,8 @@ use crate::replica::{Certificates, Demand, Replica, VerifiedQc};
 
 pub(crate) struct Leader {
     leader_key: SigningKey,
+    /// Different at every start.
+    nonce: Nonce,
     /// Present while this node leads the current term.
     pub proposer: Option<Proposer>,
     pub detector: FailureDetector,
@@ -39,14 +43,15 @@ pub(crate) struct Leader {
     /// The certificates that this node has formed and not yet sent.
     new_qcs: Vec<VerifiedQc>,
     announcer: Announcer,
-    leader_heartbeat: Ticker,
+    pub heartbeats: HeartbeatSender,
     node_heartbeat: Ticker,
 }
 
 impl Leader {
-    pub fn new(leader_key: SigningKey) -> Self {
+    pub fn new(leader_key: SigningKey, nonce: Nonce) -> Self {
         Self {
             leader_key,
+            nonce,
             proposer: None,
             detector: FailureDetector::default(),
             handback: Handback::default(),
@@ -56,7 +61,7 @@ impl Leader {
             suspects: Suspects::new(),
             new_qcs: Vec::new(),
             announcer: Announcer::default(),
-            leader_heartbeat: Ticker::default(),
+            heartbeats: HeartbeatSender::default(),
             node_heartbeat: Ticker::default(),
         }
     }
@@ -92,20 +97,26 @@ impl Leader {
     fn follow_term(&mut self, context: &Context, certificates: &Certificates) {
         let term = certificates.term();
         self.handback.observe_term(context, certificates);
-        self.proposer.take_if(|proposer| proposer.term != term);
+        if self.proposer.take_if(|proposer| proposer.term != term).is_some() {
+            self.heartbeats = HeartbeatSender::default();
+        }
         if self.proposer.is_none() && context.chain.is_leader(context.node, term) {
             self.proposer = Some(Proposer::new(term));
-            self.leader_heartbeat = Ticker::default();
         }
     }
 
     fn send_heartbeats(&mut self, context: &mut Context, replica: &Replica) {
         let interval = context.timing.heartbeat_interval;
         if let Some(Proposer { term, .. }) = self.proposer
-            && self.leader_heartbeat.poll_tick(context, interval)
+            && self.heartbeats.poll_tick(context)
         {
             let handback_term = self.handback.choose_term(context, &self.detector);
-            context.send_to_role(Role::Validator, Message::LeaderHeartbeat { term, handback_term });
+            self.heartbeats.send_heartbeat(
+                context,
+                (&self.leader_key, self.nonce),
+                term,
+                handback_term,
+            );
         }
         if replica.is_caught_up(context.chain, context.timing)
             && self.node_heartbeat.poll_tick(context, interval)

@@ -120,6 +120,7 @@ pub fn create_setup(fixture: &Fixture, node: NodeId) -> NodeSetup {
         chain: chain.clone(),
         node,
         regions: Arc::default(),
+        topology_scale: Default::default(),
         keys: fixture.node_keys[&node].clone(),
         compresses_runs: false,
         is_rolled_back: false,

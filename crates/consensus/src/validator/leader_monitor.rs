@@ -1,22 +1,24 @@
 //! Decides whether the leader of the latest regular term should be replaced, and by whom.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::{Height, NodeId, Role, Slot, Term};
 
+use super::heartbeats::HeartbeatReceiver;
 use super::pacemaker::Target;
 use super::suspicion::Suspicion;
 use super::terms::{get_handover_term, get_next_leader_term, get_next_standby_term};
-use crate::context::Context;
+use crate::context::{Context, PeerError};
 use crate::fallback::Responsiveness;
 use crate::replica::Replica;
-use crate::{Instant, TimeoutReason};
+use crate::{HeartbeatData, Instant, SignedHeartbeat, TimeoutReason};
 
 /// What the validator has observed in one term.
 #[derive(Default)]
 struct TermState {
     term: Term,
-    heartbeat_at: Instant,
+    heartbeats: HeartbeatReceiver,
     /// Since when the latest proposal has been known to be invalid.
     invalid_since: Option<Instant>,
     /// The term that the leader, a standby, asks to hand back to.
@@ -46,14 +48,46 @@ impl LeaderMonitor {
         term: Term,
         handback_term: Option<Term>,
     ) {
-        let chain = context.chain;
-        if term == self.current.term && chain.is_leader(sender, term) {
-            self.current.heartbeat_at = context.now.monotonic;
-            self.current.handback_term = handback_term.filter(|&target| {
-                sender.role == Role::Producer
-                    && chain.get_leader(target).role == Role::Leader
-                    && (term..get_next_standby_term(chain, term)).contains(&target)
-            });
+        if term == self.current.term && context.chain.is_leader(sender, term) {
+            self.current.heartbeats.alive_at = context.now.monotonic;
+            self.set_handback_term(context, handback_term);
+        }
+    }
+
+    pub fn handle_signed_heartbeat(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        heartbeat: Arc<SignedHeartbeat>,
+        must_relay: bool,
+    ) -> Result<(), PeerError> {
+        let HeartbeatData { term, handback_term, .. } = heartbeat.data;
+        if term != self.current.term {
+            return Ok(());
+        }
+        if context.chain.is_leader(sender, term) {
+            self.current.heartbeats.handle_direct(context, heartbeat, must_relay)?;
+        } else if !self.current.heartbeats.handle_relayed(context, &heartbeat)? {
+            return Ok(());
+        }
+        self.set_handback_term(context, handback_term);
+        Ok(())
+    }
+
+    fn set_handback_term(&mut self, context: &Context, handback_term: Option<Term>) {
+        let (chain, term) = (context.chain, self.current.term);
+        self.current.handback_term = handback_term.filter(|&target| {
+            chain.get_leader(term).role == Role::Producer
+                && chain.get_leader(target).role == Role::Leader
+                && (term..get_next_standby_term(chain, term)).contains(&target)
+        });
+    }
+
+    /// An attempt has no leader to ask.
+    pub fn request_heartbeats(&mut self, context: &mut Context, replica: &Replica) {
+        let term = self.current.term;
+        if replica.certificates().term() == term {
+            self.current.heartbeats.request_if_late(context, context.chain.get_leader(term));
         }
     }
 
@@ -90,7 +124,8 @@ impl LeaderMonitor {
             self.suspicion.start_leader(context, is_first || leader.role == Role::Producer);
         }
         if is_first || term != self.current.term {
-            self.current = TermState { term, heartbeat_at: now, ..Default::default() };
+            let heartbeats = HeartbeatReceiver::new(now);
+            self.current = TermState { term, heartbeats, ..Default::default() };
         }
         if let Some(proposal) = replica.get_proposal() {
             let is_invalid = replica.tree().is_invalid(proposal.data().block);
@@ -134,7 +169,7 @@ impl LeaderMonitor {
         responsiveness: &Responsiveness,
     ) -> Option<TimeoutReason> {
         let timeout = context.timing.heartbeat_timeout;
-        let TermState { term, heartbeat_at, invalid_since, .. } = self.current;
+        let TermState { term, ref heartbeats, invalid_since, .. } = self.current;
         // Until genesis and after this node's start, the leader gets time to connect.
         if !context.poll_deadline(self.started_at? + context.timing.recovery_time)
             || !context.poll_deadline(context.get_slot_deadline(Slot(0), Duration::ZERO))
@@ -142,7 +177,7 @@ impl LeaderMonitor {
             None
         } else if !context.is_reachable(context.chain.get_leader(term)) {
             Some(TimeoutReason::LeaderDisconnected)
-        } else if context.poll_deadline(heartbeat_at + timeout) {
+        } else if context.poll_deadline(heartbeats.alive_at + timeout) {
             Some(TimeoutReason::HeartbeatMissing)
         } else if responsiveness.poll_overdue(context, context.chain.get_leader(term)) {
             Some(TimeoutReason::LeaderUnresponsive)

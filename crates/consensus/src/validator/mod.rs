@@ -1,6 +1,7 @@
 //! A validator: it votes, answers status requests and runs the pacemaker.
 
 mod attempt_rounds;
+mod heartbeats;
 mod leader_monitor;
 mod pacemaker;
 mod rounds;
@@ -104,6 +105,7 @@ impl Validator {
             self.recent_votes.push_back(vote);
         }
         self.monitor.observe_chain(context, replica);
+        self.monitor.request_heartbeats(context, replica);
         self.pacemaker.advance(context, replica, fallback, &mut self.monitor, &self.voter);
         match fallback.attempt() {
             Some(attempt) => {

@@ -8,7 +8,7 @@ use hinterland_types::{Authority, Batch};
 
 use super::outcomes::InclusionLimit;
 use super::queued_batch::QueuedBatch;
-use super::stream::Relays;
+use super::relays::Relays;
 use super::{Producer, get_authority};
 use crate::StreamId;
 use crate::context::Context;
@@ -23,17 +23,20 @@ const DEFERRAL_TIME: Duration = Duration::from_millis(50);
 
 impl Producer {
     /// Returns when to call `send_due_chunks`. A queue that is due waits for an acknowledgement or a block.
-    pub fn get_deadline(&self, now: Instant) -> Instant {
+    pub fn get_deadline(&self, context: &Context) -> Instant {
+        let now = context.now();
         let flush_at = Some(self.flush_at).filter(|&at| at > now && self.queue.ready_bytes() > 0);
         let resume_at = self.queue.has_waiting_batch().then_some(self.resume_at);
-        let deadlines = [flush_at, resume_at, self.quorum.get_deadline()];
+        let deadlines =
+            [flush_at, resume_at, self.quorum.get_deadline(), self.overdue.get_deadline(context)];
         deadlines.into_iter().flatten().fold(self.stream.next_status_at, Instant::min)
     }
 
     pub fn send_due_chunks(&mut self, context: &mut Context, store: &mut ChunkStore) {
-        self.stream.send_status_if_due(context, store);
+        self.stream.send_status_if_due(context, store, &self.quorum);
         self.quorum.update_if_due(context, store);
         self.stream.update_chunk_bytes(context, &self.quorum);
+        self.overdue.request_if_due(context, store, &self.quorum);
         if context.now() >= self.resume_at {
             self.resume_at = context.now() + DEFERRAL_TIME;
             self.queue.resume_batches();

@@ -9,12 +9,14 @@ mod backlog;
 mod built_block;
 mod flow_control;
 mod outcomes;
+mod overdue;
 mod pacing;
 mod pool;
 mod queue;
 mod queued_batch;
 mod quorum;
 mod readiness;
+mod relays;
 mod selection;
 mod stream;
 #[cfg(test)]
@@ -30,6 +32,7 @@ use hinterland_types::{
 };
 
 use self::outcomes::Outcomes;
+use self::overdue::OverdueMonitor;
 use self::pool::Pool;
 use self::queue::Queue;
 pub(crate) use self::quorum::BASE_WINDOW_BYTES;
@@ -62,6 +65,7 @@ pub(crate) struct Producer {
     congested_until: Instant,
     stream: OwnStream,
     quorum: QuorumTracker,
+    overdue: OverdueMonitor,
     pool: Pool,
     unmatched: Unmatched,
     /// The latest selection, and whether it has omitted a candidate.
@@ -81,6 +85,7 @@ impl Producer {
             congested_until: Instant::default(),
             stream: OwnStream::new(index, stream_key, compresses_runs),
             quorum: QuorumTracker::default(),
+            overdue: OverdueMonitor::default(),
             pool: Pool::default(),
             unmatched: Unmatched::default(),
             selection: Default::default(),

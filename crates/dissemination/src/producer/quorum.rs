@@ -180,6 +180,12 @@ impl QuorumTracker {
         self.streams.get(&id).map_or(0, |progress| progress.position)
     }
 
+    /// Returns the position that `validator` is known to have in the stream `id`.
+    pub fn get_matched_count(&self, id: StreamId, validator: NodeId) -> u64 {
+        let report = self.streams.get(&id).and_then(|progress| progress.reports.get(&validator));
+        report.map_or(0, |report| report.matched_count)
+    }
+
     /// Returns the time up to which `validator` is known to hold the stream `id`: the arrival of the
     /// first chunk that it has not acknowledged or, if there is none, of its latest acknowledgement.
     pub fn get_acknowledged_time(
@@ -188,8 +194,7 @@ impl QuorumTracker {
         stream: &Stream,
         validator: NodeId,
     ) -> Instant {
-        let report = self.streams.get(&id).and_then(|progress| progress.reports.get(&validator));
-        let matched_count = report.map_or(0, |report| report.matched_count);
+        let matched_count = self.get_matched_count(id, validator);
         let reported_at = self.latest_reports.get(&validator).map(|&(reported_at, _)| reported_at);
         let sent_at = stream.chunks.range(matched_count..).next().map(|(_, next)| next.arrived_at);
         reported_at.unwrap_or_default().min(sent_at.unwrap_or(Instant(Duration::MAX)))
@@ -207,8 +212,12 @@ impl QuorumTracker {
 
     /// Returns whether a quorum's acknowledgement of a chunk of `stream` is overdue.
     fn is_lagging(&self, context: &Context, id: StreamId, stream: &Stream) -> bool {
-        let max_lag = context.get_network_delay() * 4 + self.estimate_report_interval(context);
-        self.get_lag(context.now(), id, stream) > max_lag
+        self.get_lag(context.now(), id, stream) > self.get_max_lag(context)
+    }
+
+    /// Returns the age of a chunk from which its acknowledgement is overdue.
+    pub fn get_max_lag(&self, context: &Context) -> Duration {
+        context.get_network_delay() * 4 + self.estimate_report_interval(context)
     }
 
     /// Returns whether validators probably lack chunks of another producer's `stream`: it lags, or this

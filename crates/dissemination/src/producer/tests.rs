@@ -25,7 +25,14 @@ pub(super) fn create_context() -> Context {
     let topology = Topology::new(&chain, &Regions::default()).into();
     let directory = chain.genesis_directory().clone();
     let time = Time { monotonic: Instant::default(), wall: FIXTURE_GENESIS_TIME };
-    Context::new(chain, topology, directory, ProducerIndex(0).into(), time)
+    Context::new(
+        chain,
+        topology,
+        directory,
+        ProducerIndex(0).into(),
+        hinterland_types::Hash::ZERO,
+        time,
+    )
 }
 
 pub(super) fn create_batch(signer: u16, trade_count: usize, expiry_slot: u64) -> Arc<Batch> {
@@ -292,7 +299,7 @@ fn full_backlog_is_not_scanned_after_each_event_and_delays_no_eligible_batch() {
         let mut stream =
             OwnStream::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into(), false);
         let mut other_store = ChunkStore::default();
-        stream.send_status_if_due(&mut context, &mut other_store);
+        stream.send_status_if_due(&mut context, &mut other_store, &Default::default());
         let mut run = stream.write_run(&mut context, &mut other_store, vec![batch.clone()]);
         run.indexes = 1_000 + batch.expiry_slot().0..1_001 + batch.expiry_slot().0;
         producer.pool.insert_run(context.now(), &run, true);

@@ -84,6 +84,8 @@ pub struct Environment {
     pub checks_gap: bool,
     /// It ends before the attack.
     pub load: Load,
+    /// Whether the nodes follow the rules of a large network.
+    pub is_large: bool,
 }
 
 pub struct Adversary {
@@ -110,14 +112,18 @@ pub struct Adversary {
 
 impl Adversary {
     pub fn start(environment: Environment, deliveries: &[Delivery]) -> Result<Self, Violation> {
-        let Environment { delay_ms, replay_ms, has_slow_fault, checks_gap, load } = environment;
+        let Environment { delay_ms, replay_ms, has_slow_fault, checks_gap, load, is_large } =
+            environment;
         let mut scripted_nodes = list_nodes(0..3, 0..6, 3..4);
         // The checker cannot tell that the interceptor makes the network untimely.
         scripted_nodes.extend((delay_ms > 50 || !checks_gap).then_some(producer(6)));
         let link = LinkQuality::with_delay_ms(0, 0);
         let max_fsync_time = Duration::from_millis(1);
-        let config =
+        let mut config =
             ClusterConfig { link, scripted_nodes, max_fsync_time, load, ..create_config(4) };
+        if is_large {
+            config.topology_scale.min_large_count = 0;
+        }
         let slow_replay = Fault::SlowReplay(Duration::from_millis(replay_ms * 1_500));
         let config = config.with_fault((0..3).map(validator), slow_replay);
         let mut cluster =
@@ -134,9 +140,11 @@ impl Adversary {
             }
             let delay = Duration::from_millis(delay_ms * u64::from(shared_flag.get()));
             match message {
-                Message::Heartbeat | Message::BulkHeartbeat | Message::LeaderHeartbeat { .. } => {
-                    Some(Duration::ZERO)
-                }
+                Message::Heartbeat
+                | Message::BulkHeartbeat
+                | Message::LeaderHeartbeat { .. }
+                | Message::SignedHeartbeat { .. }
+                | Message::HeartbeatRequest => Some(Duration::ZERO),
                 Message::FallbackBlock(_) if sender == producer(6) && !has_slow_fault => {
                     Some(delay + Duration::from_millis(450))
                 }

@@ -14,6 +14,7 @@ const TIMELY: Environment = Environment {
     has_slow_fault: false,
     checks_gap: true,
     load: NO_LOAD,
+    is_large: false,
 };
 /// No replay is slow, so that the trades before the attack settle.
 const SLOW_COLLECTOR: Environment = Environment {
@@ -23,6 +24,8 @@ const SLOW_COLLECTOR: Environment = Environment {
     ..TIMELY
 };
 const MAX_GAP: Duration = Duration::from_millis(4_100);
+/// Its validators forward a finality proof 640 ms later.
+const MAX_LARGE_NETWORK_GAP: Duration = Duration::from_millis(4_740);
 
 fn deliver(
     anchor: Anchor,
@@ -210,7 +213,18 @@ fn first_attempt_survives_each_scripted_attack() -> TestResult {
 }
 
 #[test]
+fn first_attempt_of_a_large_network_survives_each_attack() -> TestResult {
+    let environment = Environment { is_large: true, ..TIMELY };
+    assert_gaps(&measure_attacks(environment)?, MAX_LARGE_NETWORK_GAP);
+    run_random_attacks(environment, MAX_LARGE_NETWORK_GAP)
+}
+
+#[test]
 fn first_attempt_survives_random_attacks() -> TestResult {
+    run_random_attacks(TIMELY, MAX_GAP)
+}
+
+fn run_random_attacks(environment: Environment, max_gap: Duration) -> TestResult {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut longest_gap = Duration::ZERO;
     for _ in 0..60 {
@@ -236,8 +250,8 @@ fn first_attempt_survives_random_attacks() -> TestResult {
                 _ => offer_block(producer, true, recipients),
             }
         }));
-        let gap = measure_gap(TIMELY, &deliveries, 2)?;
-        assert!(gap <= MAX_GAP, "gap is {gap:?} under {deliveries:?}");
+        let gap = measure_gap(environment, &deliveries, 2)?;
+        assert!(gap <= max_gap, "gap is {gap:?} under {deliveries:?}");
         longest_gap = longest_gap.max(gap);
     }
     println!("random attacks: longest gap {longest_gap:.3?}");

@@ -32,6 +32,7 @@ mod clients;
 mod congestion;
 mod crowd;
 mod floods;
+mod large_networks;
 mod peak_failures;
 mod relays;
 mod restarts;

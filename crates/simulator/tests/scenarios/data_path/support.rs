@@ -147,7 +147,7 @@ pub fn inject_run(
             cluster,
             stream.id().producer.into(),
             recipients,
-            DataMessage::Chunk(chunk, duty),
+            DataMessage::Chunk(chunk, duty.clone()),
         );
     }
 }
