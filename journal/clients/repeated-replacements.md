@@ -50,4 +50,18 @@ orders two commands whose batches expire in an outage. Retries wait in a queue t
 
 The gateway sends every submission as a repetition of a batch that was signed at its acceptance. Doing so only after a restart fails: the confirmation that a replacement waits for can be signed after the replacement was accepted, and would outrank it.
 
-What remains is the order of two first attempts that are both in flight. Neither command has an answer then, and a first `replace` wins whichever executes first.
+## Four holes in that design
+
+A tester (a model) settled the wrong price in four ways within ten minutes, each in two of two runs. Every one was a case in which the first expiry did not mean what we had assumed.
+
+| Find | Cause | Fix |
+|---|---|---|
+| A plain rerun of the old file made a delayed correction `superseded` | Confirming the pending terms moved them to the new batch's group. We had seen this and judged it acceptable, but rerunning a file is how members poll | The terms stay in their first group. That also deleted a special case for an older repetition |
+| One gateway accepted two replacements in a slot and was killed. The first one's delayed batch overwrote the second | A tie goes to whichever executes last | The outbox stores the first expiry, and raises it above that of every batch that may have been sent. Raising it for every request would let a burst of requests run ahead of the clock |
+| A gateway whose clock was 120 s ahead undid a later correction at its restart | We took the later of the system's and the chain's time, and had also dropped the rule that a submission which has been pending replaces nothing | It uses the chain's time alone, and the rule is back |
+| A `submit` that started in a stall lost to an earlier replacement | Its first block preceded the stall, and only replacements waited for a second | Nothing is signed on a first block that the system clock shows to be old. A client with a fast clock waits for one block at its start |
+
+## What remains
+
+The order is as exact as each process's estimate of the chain's time, which lags by up to a block and the time to finality, or by 2.5 s at the start of a stall. Two first attempts that are both in flight have no order either:
+neither command has an answer then, and a first `replace` wins whichever executes first. Where we had a choice, an error makes a correction `superseded`, which its sender sees, and does not overwrite terms silently.

@@ -21,6 +21,9 @@ pub struct Now {
     pub estimate: Duration,
     /// A time that the chain has reached, whatever the system clock says. Expiry depends on it.
     pub lower_bound: Duration,
+    /// Whether the system clock is implausibly far ahead of `lower_bound`: it is wrong, or the
+    /// verified blocks are old.
+    pub is_system_time_ahead: bool,
 }
 
 impl Now {
@@ -61,7 +64,12 @@ impl ChainClock {
         let is_plausible = (lower_bound..lower_bound + max_lag).contains(&system_time);
         let estimate =
             if is_plausible { system_time } else { lower_bound + ASSUMED_FINALITY_DELAY };
-        Now { instant, estimate, lower_bound }
+        Now {
+            instant,
+            estimate,
+            lower_bound,
+            is_system_time_ahead: system_time >= lower_bound + max_lag,
+        }
     }
 
     fn get_lower_bound(&self, instant: Instant) -> Option<Duration> {

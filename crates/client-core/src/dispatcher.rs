@@ -90,6 +90,9 @@ pub struct Dispatcher<R> {
     /// Nothing is signed before the first block of the feed. That block was final before any batch
     /// existed, so the feed misses no block that executes one.
     has_feed: bool,
+    /// The expiry orders a batch among those of other processes, so nothing is signed on the basis
+    /// of a first block that may precede a stall.
+    has_chain_time: bool,
     /// The slot after that of the latest block, until its block is overdue.
     awaited_slot: Option<Slot>,
     /// Whether the unsigned submissions are due although they do not fill a batch.
@@ -127,6 +130,7 @@ impl<R> Dispatcher<R> {
             router: Router::new(epochs.clone(), random),
             schedule: Schedule::new(epochs.get_chain(), random),
             has_feed: false,
+            has_chain_time: false,
             awaited_slot: None,
             is_flushing: false,
             batches: BTreeMap::new(),
@@ -176,7 +180,7 @@ impl<R> Dispatcher<R> {
     /// Applies the timers and passes each request that is due to `send`.
     pub fn poll_requests(&mut self, now: Now, mut send: impl FnMut(Request)) {
         self.router.follow_epoch();
-        if !self.has_feed {
+        if !self.has_chain_time {
             return;
         }
         self.apply_timeouts(now.instant);
@@ -235,6 +239,7 @@ impl<R> Dispatcher<R> {
         block: &Arc<VerifiedResults>,
         updates: &mut impl UpdateSink<R>,
     ) {
+        self.has_chain_time = self.has_feed || !now.is_system_time_ahead;
         self.has_feed = true;
         let header = block.header();
         self.awaited_slot = Some(header.slot.next());

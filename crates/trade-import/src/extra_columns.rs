@@ -6,10 +6,9 @@ mod kind;
 use anyhow::{Result, anyhow, bail, ensure};
 use csv::StringRecord;
 
-pub(crate) use self::kind::ends_with_foreign_unit;
 use hinterland_types::Currency;
 
-use self::kind::{ColumnKind, find_currency};
+use self::kind::{ColumnKind, find_currency, is_same_currency};
 use crate::TableOptions;
 use crate::header::{normalize_name, trim_cell};
 
@@ -26,8 +25,6 @@ pub struct ExtraColumns {
 pub struct FileCurrency {
     code: String,
     row_number: u64,
-    /// `$` stands for any dollar, such as `AUD`.
-    is_dollar_sign: bool,
 }
 
 impl FileCurrency {
@@ -35,7 +32,7 @@ impl FileCurrency {
     pub fn check_ledger_currency(&self, ledger_currency: Currency) -> Result<()> {
         let (Self { code, row_number, .. }, expected) = (self, ledger_currency.to_string());
         ensure!(
-            *code == expected || (self.is_dollar_sign && expected.ends_with('D')),
+            is_same_currency(code, &expected),
             "row {row_number}: the prices are in {code}, but the ledger's currency is {expected}, \
              and nothing is converted. The operators choose it with `transaction set-currency`"
         );
@@ -122,22 +119,41 @@ impl ExtraColumns {
         Ok(())
     }
 
+    /// Refuses a title, a comment or a note that states another unit, and records its currency.
+    pub(crate) fn check_note<'a>(
+        &mut self,
+        cells: impl Iterator<Item = &'a str>,
+        row_number: u64,
+    ) -> Result<()> {
+        for cell in cells {
+            ensure!(
+                !kind::ends_with_foreign_unit(cell),
+                "row {row_number} has {cell:?}, but the columns are in MWh; correct or delete it"
+            );
+            for word in kind::iter_currency_words(cell) {
+                let result = self.check_currency(word, row_number);
+                result.map_err(|error| anyhow!("row {row_number}: {error}"))?;
+            }
+        }
+        Ok(())
+    }
+
     fn check_currency(&mut self, text: &str, row_number: u64) -> Result<()> {
         let Some(currency) = find_currency(text) else {
             bail!("{text:?} is not the main unit of a currency, such as EUR");
         };
-        let is_dollar_sign = text.contains('$');
-        let FileCurrency { code: first_currency, row_number: first_row_number, .. } =
-            self.currency.get_or_insert_with(|| FileCurrency {
-                code: currency.clone(),
-                row_number,
-                is_dollar_sign,
-            });
+        let first = self
+            .currency
+            .get_or_insert_with(|| FileCurrency { code: currency.clone(), row_number });
         ensure!(
-            currency == *first_currency,
-            "{text:?} differs from the currency {first_currency} in row {first_row_number}, and \
-             the ledger has one currency"
+            is_same_currency(&currency, &first.code),
+            "{text:?} differs from the currency {} in row {}, and the ledger has one currency",
+            first.code,
+            first.row_number
         );
+        if first.code == "$" && currency != "$" {
+            *first = FileCurrency { code: currency, row_number };
+        }
         Ok(())
     }
 

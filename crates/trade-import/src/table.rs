@@ -6,7 +6,6 @@ use anyhow::{Result, bail, ensure};
 use csv::StringRecord;
 
 use crate::FileCurrency;
-use crate::extra_columns::ends_with_foreign_unit;
 use crate::header::{COLUMNS, Cells, Header, create_reader, parse_line};
 use crate::names::Names;
 use crate::quotes::{find_quote_defect, find_stray_quote};
@@ -86,7 +85,6 @@ impl<'a> Table<'a> {
     pub fn parse(source: &'a TradeText, names: &Names, options: &ReadOptions) -> Result<Self> {
         let &TradeText { ref text, violated_encoding } = source;
         let header = Header::find(text)?;
-        check_titles(text, &header, names)?;
         let header_number = header.line_index as u64 + 1;
         let mut builder = TableBuilder {
             header: &header,
@@ -106,6 +104,7 @@ impl<'a> Table<'a> {
             trailer_count: 0,
             truncation: None,
         };
+        check_titles(text, &header, names, &mut builder.extra_columns)?;
         let body = &text[header.byte_offset..];
         let mut reader = create_reader(body, header.separator);
         let mut record = StringRecord::new();
@@ -161,7 +160,12 @@ impl<'a> Table<'a> {
 }
 
 /// Refuses a trade or another unit among the lines of `text` above the header.
-fn check_titles(text: &str, header: &Header, names: &Names) -> Result<()> {
+fn check_titles(
+    text: &str,
+    header: &Header,
+    names: &Names,
+    extra_columns: &mut ExtraColumns,
+) -> Result<()> {
     for (line, number) in text.lines().take(header.line_index).zip(1..) {
         let record = parse_line(line, header.separator)?;
         ensure!(
@@ -169,15 +173,7 @@ fn check_titles(text: &str, header: &Header, names: &Names) -> Result<()> {
             "row {number} has data above the header in row {}",
             header.line_index + 1
         );
-        check_note(record.iter(), number)?;
-    }
-    Ok(())
-}
-
-/// Refuses a title, a comment or a note that states another unit.
-fn check_note<'a>(mut cells: impl Iterator<Item = &'a str>, number: u64) -> Result<()> {
-    if let Some(note) = cells.find(|cell| ends_with_foreign_unit(cell)) {
-        bail!("row {number} has {note:?}, but the columns are in MWh; correct or delete it");
+        extra_columns.check_note(record.iter(), number)?;
     }
     Ok(())
 }
@@ -199,7 +195,7 @@ impl TableBuilder<'_> {
         if !has_terms(&cells) && !is_header(record) {
             // A total such as `1.2 GWh` does not state the unit of the column.
             let has_digit = |cell: &str| cell.bytes().any(|byte| byte.is_ascii_digit());
-            check_note(record.iter().filter(|cell| !has_digit(cell)), number)?;
+            self.extra_columns.check_note(record.iter().filter(|cell| !has_digit(cell)), number)?;
         }
         if quote_defect.is_none() && self.skip_row(source, &cells)? {
             return Ok(());

@@ -51,6 +51,7 @@ impl RulesVersion {
             version: self,
             has_intents: from_v2,
             has_repeat_intents: from_v4,
+            keeps_first_confirmation: from_v4,
             has_settings: from_v2,
             records_mismatches: from_v2,
             holds_expiry_after_outage: from_v2,
@@ -89,6 +90,8 @@ pub struct Rules {
     /// A batch may replace or withdraw. Otherwise `confirm` acts as `replace`.
     pub has_intents: bool,
     pub has_repeat_intents: bool,
+    /// Confirming the pending terms again leaves them in their group, with its first expiry.
+    pub keeps_first_confirmation: bool,
     /// Transactions change the settings, and `state_root` covers them, the version, the corrections
     /// and the hold.
     pub has_settings: bool,

@@ -172,7 +172,7 @@ fn a_file_settles_only_in_the_currency_of_the_ledger() {
         )
     };
     let output = submit_file("$", 1);
-    assert!(output.stderr.contains("in USD, but the ledger's currency is EUR"), "{output:?}");
+    assert!(output.stderr.contains("in $, but the ledger's currency is EUR"), "{output:?}");
     workspace.apply_action("set-currency AUD");
     assert!(submit_file("€", 1).stderr.contains("nothing was sent"));
     assert_eq!(submit_file("$", 0).list_results(), ["settled"]);

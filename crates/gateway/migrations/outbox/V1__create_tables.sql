@@ -14,6 +14,8 @@ CREATE TABLE submissions (
     allow_id_reuse INTEGER NOT NULL,
     idempotency_key TEXT,
     accepted_at_ms INTEGER NOT NULL,
+    -- The slot by which the ledger orders it.
+    first_expiry INTEGER NOT NULL,
     status TEXT NOT NULL,
     -- Whether it has ever been pending or had a final result, even on an abandoned branch.
     was_executed INTEGER NOT NULL DEFAULT 0,

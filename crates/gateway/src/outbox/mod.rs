@@ -105,7 +105,7 @@ impl Outbox {
         let retention_reader = reader.clone();
         let is_retained =
             move |trade: &Trade| retention_reader.is_retained_at(trade, Timestamp::now());
-        let mut sequencer = Sequencer::new(reader.chain(), recovery_end, is_retained);
+        let mut sequencer = Sequencer::new(recovery_end, is_retained);
         store.visit_open_submissions(|submission| {
             let history = store.list_history(&submission.trade.to_identity())?;
             sequencer.recover_submission(&submission, &history);

@@ -11,14 +11,11 @@
 mod tests;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hinterland_client::ResultHandle;
-use hinterland_types::{
-    BATCH_LIFETIME, Chain, IdentityDigest, Intent, ResultLocation, Slot, Trade,
-};
+use hinterland_types::{IdentityDigest, Intent, ResultLocation, Slot, Trade};
 
 use super::submission::{Status, Submission, SubmissionId, find_overtaken_status};
 
@@ -81,12 +78,13 @@ struct Entry {
     is_pending: bool,
     allow_id_reuse: bool,
     is_recovered: bool,
+    /// Whether no submission of the identity has been sent since its acceptance.
+    is_unsent: bool,
     /// Whether it was sent while batches of the previous process could execute.
     is_provisional: bool,
     /// Whether a later submission of the identity has other terms or another intent.
     is_corrected: bool,
-    /// The `expiry_slot` of a batch that was signed at its acceptance. It is 0 once a later correction
-    /// has executed, which may have been accepted in the same slot.
+    /// It is 0 if the submission has been pending or a later correction has, so that it replaces nothing.
     first_expiry: Slot,
     /// Set by a later correction, even if the ledger refuses that.
     overtaken_status: Option<Status>,
@@ -108,7 +106,6 @@ impl Entry {
 }
 
 pub struct Sequencer {
-    chain: Arc<Chain>,
     entries: HashMap<SubmissionId, Box<Entry>>,
     /// In increasing order.
     ids_by_identity: HashMap<IdentityDigest, Vec<SubmissionId>>,
@@ -124,12 +121,10 @@ pub struct Sequencer {
 
 impl Sequencer {
     pub fn new(
-        chain: Arc<Chain>,
         recovery_end: Instant,
         is_retained: impl Fn(&Trade) -> bool + Send + 'static,
     ) -> Self {
         Self {
-            chain,
             entries: HashMap::default(),
             ids_by_identity: HashMap::default(),
             changed_identities: Vec::new(),
@@ -157,11 +152,24 @@ impl Sequencer {
         std::mem::take(&mut self.changes)
     }
 
+    /// Returns the first expiry of a submission that is accepted when a new batch would get
+    /// `expiry_slot`. It exceeds that of every batch that has been sent for the identity, because a
+    /// delayed one wins a tie.
+    pub fn select_first_expiry(&self, expiry_slot: Slot, previous: Option<&Submission>) -> Slot {
+        let Some(previous) = previous else { return expiry_slot };
+        let is_unsent = self.entries.get(&previous.id).is_some_and(|entry| entry.is_unsent);
+        expiry_slot.max(if is_unsent {
+            previous.first_expiry
+        } else {
+            previous.first_expiry.next()
+        })
+    }
+
     /// Adds an open submission of an earlier process. `history` holds all submissions of its identity.
     pub fn recover_submission(&mut self, submission: &Submission, history: &[Submission]) {
         self.insert_submission(submission);
         let entry = self.entries.get_mut(&submission.id).expect("it has been inserted");
-        entry.is_recovered = true;
+        (entry.is_recovered, entry.is_unsent) = (true, false);
         for later in history.iter().filter(|other| other.id > submission.id) {
             // After a refused replacement, the member relies on the terms that had executed.
             let is_refused = later.intent == Intent::Replace && later.status.is_refusal();
@@ -190,9 +198,14 @@ impl Sequencer {
             is_pending: submission.status == Status::Pending,
             allow_id_reuse: submission.options.allow_id_reuse,
             is_recovered: false,
+            is_unsent: true,
             is_provisional: false,
             is_corrected: false,
-            first_expiry: self.chain.get_slot_at(submission.accepted_at.0 + BATCH_LIFETIME),
+            first_expiry: if submission.status == Status::Pending {
+                Slot(0)
+            } else {
+                submission.first_expiry
+            },
             overtaken_status: None,
             terms_id: id,
         };
@@ -271,6 +284,9 @@ impl Sequencer {
         let replacement = waiting.clone().rfind(|(_, entry)| entry.intent == Intent::Replace);
         let (&id, _) = withdrawal.or(replacement).or_else(|| waiting.next())?;
         let has_recovered = entries.clone().any(|(_, entry)| entry.is_recovered);
+        for other_id in &self.ids_by_identity[&identity] {
+            self.entries.get_mut(other_id)?.is_unsent = false;
+        }
         let entry = self.entries.get_mut(&id)?;
         entry.state = State::Sent;
         entry.is_provisional = has_recovered && now < self.recovery_end;

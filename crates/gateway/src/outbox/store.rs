@@ -7,8 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use hinterland_api_types::FeedCursor;
 use hinterland_types::{
-    Chain, DateTime, Height, Intent, Name, ProvenResults, Receipt, Timestamp, Trade, TradeIdentity,
-    encode,
+    Chain, DateTime, Height, Intent, Name, ProvenResults, Receipt, Slot, Timestamp, Trade,
+    TradeIdentity, encode,
 };
 use rusqlite::types::FromSqlError;
 use rusqlite::{Connection, OptionalExtension, Row, params};
@@ -24,7 +24,7 @@ const MAX_PROOF_RESULTS: usize = 1_000;
 const INTENT_NAMES: [(Intent, &str); 3] =
     [(Intent::Confirm, "confirm"), (Intent::Replace, "replace"), (Intent::Withdraw, "withdraw")];
 const SELECT: &str = "SELECT id, status, height, intent, trade, accepted_at_ms, allow_id_reuse, \
-                      idempotency_key, leaf_index, was_executed FROM submissions";
+                      idempotency_key, leaf_index, was_executed, first_expiry FROM submissions";
 
 pub struct Store(Connection);
 
@@ -65,12 +65,14 @@ impl Store {
         trade: Trade,
         intent: Intent,
         options: RequestOptions,
-        accepted_at: Timestamp,
+        first_expiry: Slot,
     ) -> Result<Submission> {
+        let accepted_at = Timestamp::now();
         let intent_name = INTENT_NAMES.iter().find(|(other, _)| *other == intent).map(|i| i.1);
         let mut statement = self.0.prepare_cached(
             "INSERT INTO submissions (identity_hash, trade, intent, allow_id_reuse, \
-             idempotency_key, accepted_at_ms, status) VALUES (?, ?, ?, ?, ?, ?, 'accepted')",
+             idempotency_key, accepted_at_ms, first_expiry, status) \
+             VALUES (?, ?, ?, ?, ?, ?, ?, 'accepted')",
         )?;
         let id = statement.insert(params![
             hash_identity(&trade.to_identity()),
@@ -79,6 +81,7 @@ impl Store {
             options.allow_id_reuse,
             options.idempotency_key,
             accepted_at.0 as i64,
+            first_expiry.0 as i64,
         ])?;
         let (status, accepted_at) = (Status::Accepted, DateTime(accepted_at));
         Ok(Submission {
@@ -90,6 +93,7 @@ impl Store {
             intent,
             trade,
             accepted_at,
+            first_expiry,
             options,
         })
     }
@@ -254,6 +258,7 @@ fn read_submission(row: &Row) -> rusqlite::Result<Submission> {
         height: row.get::<_, Option<i64>>(2)?.map(|height| Height(height as u64)),
         leaf_index: row.get(8)?,
         was_executed: row.get(9)?,
+        first_expiry: Slot(row.get::<_, i64>(10)? as u64),
         intent: intent.ok_or(FromSqlError::InvalidType)?.0,
         trade: borsh::from_slice(row.get_ref(4)?.as_blob()?).map_err(FromSqlError::other)?,
         accepted_at: DateTime(Timestamp(row.get::<_, i64>(5)? as u64)),

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use derive_more::Display;
-use hinterland_types::{DateTime, Height, Intent, Outcome, Trade};
+use hinterland_types::{DateTime, Height, Intent, Outcome, Slot, Trade};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -93,6 +93,9 @@ pub struct Submission {
     pub intent: Intent,
     pub trade: Trade,
     pub accepted_at: DateTime,
+    /// The slot by which the ledger orders it among the submissions of its identity.
+    #[serde(skip)]
+    pub first_expiry: Slot,
     #[serde(skip)]
     pub leaf_index: Option<u32>,
     /// Whether it had been pending or final when it was read, even on an abandoned branch.

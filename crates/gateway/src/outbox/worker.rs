@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use foldhash::HashMap;
 use hinterland_client::ChainReader;
-use hinterland_types::{Intent, ResultLocation, Timestamp, Trade};
+use hinterland_types::{BATCH_LIFETIME, Intent, ResultLocation, Trade};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::sequencer::{Answer, Sequencer};
@@ -165,7 +165,8 @@ impl Worker {
                 return Ok(Err(OutboxError::LongHistory { identity, limit: MAX_HISTORY_LENGTH }));
             }
         }
-        let now = Timestamp::now().max(self.reader.get_chain_time());
+        let expiry_slot =
+            self.reader.chain().get_slot_at(self.reader.get_chain_time() + BATCH_LIFETIME);
         let mut submissions = Vec::with_capacity(trades.len());
         for trade in trades {
             let (history, _) = histories.get_mut(&trade.to_identity()).expect("it has been read");
@@ -174,10 +175,9 @@ impl Worker {
                 submissions.push(history[index].clone());
                 continue;
             }
-            // The ledger orders by this time, so a clock that is set back must not lower it.
-            let accepted_at = history.last().map_or(now, |last| now.max(last.accepted_at.0));
+            let first_expiry = self.sequencer.select_first_expiry(expiry_slot, history.last());
             let submission =
-                self.store.insert_submission(trade, intent, options.clone(), accepted_at)?;
+                self.store.insert_submission(trade, intent, options.clone(), first_expiry)?;
             self.sequencer.insert_submission(&submission);
             history.reserve_exact(1);
             history.push(submission.clone());

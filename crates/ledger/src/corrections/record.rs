@@ -47,8 +47,7 @@ pub(crate) struct RefusedTerms {
 pub(crate) struct CorrectionHistory {
     /// The latest `delivery_start` of the replaced or refused terms that have no tombstone.
     pub latest_delivery: QuarterHour,
-    /// The greatest first expiry of the replacements that executed, and of the confirmations that an
-    /// older repetition of their terms has succeeded.
+    /// The greatest first expiry of the replacements that have executed.
     pub replacement_expiry: Slot,
 }
 

@@ -63,6 +63,12 @@ impl<'a> Transition<'a> {
         }
         if outcome == Outcome::Pending {
             self.record_correction(request);
+            let pending = self.pending.find_confirmation(identity_index);
+            if pending.is_some_and(|pending| pending.trade_digest == trade_digest)
+                && self.rules.keeps_first_confirmation
+            {
+                return;
+            }
             self.remove_pending(identity_index);
             let draft = self.accounts.edit_account(submitter);
             draft.pending_count += u64::from(count_quota_units(trade));

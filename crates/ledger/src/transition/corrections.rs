@@ -1,6 +1,6 @@
 //! Keeps an old file or a delayed batch from undoing a correction.
 
-use hinterland_types::{Hash, IndexEntry, Intent, Outcome, QuarterHour, Slot};
+use hinterland_types::{Hash, IndexEntry, Intent, Outcome, QuarterHour};
 
 use super::Transition;
 use crate::corrections::{ReplaceRefusal, Tombstone, get_overflow_key};
@@ -19,18 +19,13 @@ fn create_provisional_tombstone(delivery_start: QuarterHour) -> Tombstone {
 }
 
 impl Transition<'_> {
-    /// Returns whether terms that expire later, and so were signed later, have executed.
+    /// Returns whether terms that expire later, and so were signed later, have executed. A first
+    /// `Replace` outranks every `Confirm`, whatever lifetimes the signer has chosen.
     pub fn is_overtaken(&self, request: &Request) -> bool {
-        request.batch.get_first_expiry() < self.get_latest_expiry(request)
-    }
-
-    /// Returns the greatest first expiry that `request` must reach to replace the pending terms. A
-    /// first `Replace` outranks every `Confirm`, whatever lifetimes the signer has chosen.
-    fn get_latest_expiry(&self, request: &Request) -> Slot {
-        let is_repetition = request.batch.intent().is_repetition();
-        let pending = is_repetition.then(|| self.pending.find_first_expiry(request.identity_index));
-        let replacement = self.corrections.get_history(request.identity).replacement_expiry;
-        replacement.max(pending.flatten().unwrap_or(Slot(0)))
+        let first_expiry = Some(request.batch.get_first_expiry());
+        first_expiry < Some(self.corrections.get_history(request.identity).replacement_expiry)
+            || (request.batch.intent().is_repetition()
+                && first_expiry < self.pending.find_first_expiry(request.identity_index))
     }
 
     /// Returns whether an earlier result of the identity has superseded the terms of `request`. Terms
@@ -48,19 +43,13 @@ impl Transition<'_> {
     /// Precedes the other effects of the outcome `Pending`.
     #[inline]
     pub(super) fn record_correction(&mut self, request: &Request) {
-        let intent = request.batch.intent();
-        if !self.rules.has_tombstones || intent.is_confirm() {
-            return;
-        }
-        let first_expiry = request.batch.get_first_expiry();
-        let latest_expiry = self.get_latest_expiry(request);
-        // A repetition of the pending terms needs a record only if it is older than their batch.
-        if !intent.is_correction() && first_expiry >= latest_expiry {
+        if !self.rules.has_tombstones || !request.batch.intent().is_correction() {
             return;
         }
         self.record_replaced_terms(request);
         let mut history = self.corrections.get_history(request.identity);
-        history.replacement_expiry = latest_expiry.max(first_expiry);
+        history.replacement_expiry =
+            history.replacement_expiry.max(request.batch.get_first_expiry());
         self.corrections.set_history(request.identity, request.submitter, history);
     }
 

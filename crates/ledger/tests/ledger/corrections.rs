@@ -311,9 +311,11 @@ fn a_repeated_replacement_yields_only_to_terms_that_were_first_signed_later() {
     let (repeat_confirm, repeat_replace) =
         (|slot| Intent::RepeatConfirm(Slot(slot)), |slot| Intent::RepeatReplace(Slot(slot)));
     // Each case has the intents and expiries of the confirmations that precede the replacement.
-    let cases: [(&[(Intent, u64)], _, _); 6] = [
+    let cases: [(&[(Intent, u64)], _, _); 8] = [
         (&[(Confirm, 61)], repeat_replace(60), Mismatch),
         (&[(Confirm, 60)], repeat_replace(60), Pending),
+        (&[(Confirm, 59), (Confirm, 70)], repeat_replace(60), Pending),
+        (&[(Confirm, 59), (Replace, 70)], repeat_replace(60), Mismatch),
         (&[(Confirm, 100)], Replace, Pending),
         (&[(repeat_confirm(59), 70)], repeat_replace(60), Pending),
         (&[(repeat_confirm(61), 70)], repeat_replace(60), Mismatch),

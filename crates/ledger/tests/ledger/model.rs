@@ -62,7 +62,7 @@ struct Model {
     refused: BTreeMap<TradeIdentity, Trade>,
     /// A replacement's latest expiry since an identity became pending.
     corrections: BTreeMap<TradeIdentity, Slot>,
-    /// The first expiry of the batch that has stored an identity's pending confirmation.
+    /// The first expiry of the batch that first stored an identity's pending terms.
     pending_expiries: BTreeMap<TradeIdentity, Slot>,
     /// The terms that were stored or refused since the identity's last result, with `refuses_replace`.
     candidates: BTreeMap<TradeIdentity, HashMap<Trade, bool>>,
@@ -141,6 +141,9 @@ impl Model {
                 return Outcome::QuotaExceeded;
             }
             if pending.is_none_or(|pending| pending.submitter == submitter) {
+                if pending.is_none() || differs_from_own {
+                    self.pending_expiries.insert(identity.clone(), expiry_slot);
+                }
                 self.pending.insert(identity, Confirmation { submitter, trade: trade.clone() });
                 return Outcome::Pending;
             }
@@ -218,14 +221,9 @@ impl Model {
             let trade = trade.to_trade();
             let is_correction =
                 matches!(batch.intent(), Intent::Replace | Intent::RepeatReplace(_));
-            if outcome == Outcome::Pending {
-                let previous = self.pending_expiries.insert(trade.to_identity(), expiry_slot);
-                let is_repetition =
-                    matches!(batch.intent(), Intent::RepeatReplace(_) | Intent::RepeatConfirm(_));
-                let newer = previous.filter(|&slot| is_repetition && slot > expiry_slot);
+            if outcome == Outcome::Pending && is_correction {
                 let expiry = self.corrections.entry(trade.to_identity()).or_insert(Slot(0));
-                *expiry =
-                    newer.or(is_correction.then_some(expiry_slot)).unwrap_or(Slot(0)).max(*expiry);
+                *expiry = expiry_slot.max(*expiry);
             }
             let pending = self.pending.get(&trade.to_identity());
             let is_overdue = pending.is_some_and(|p| now >= get_gate_closure(&p.trade) + HOUR_MS);

@@ -121,6 +121,7 @@ const COMMON_CURRENCIES: &[&str] = &[
     "AUD", "BGN", "BRL", "CAD", "CHF", "CNY", "CZK", "DKK", "EUR", "GBP", "HUF", "INR", "JPY",
     "NOK", "NZD", "PLN", "RON", "SEK", "TRY", "USD", "€", "£", "$",
 ];
+const DOLLARS: &[&str] = &["AUD", "CAD", "HKD", "NZD", "SGD", "TWD", "USD"];
 /// Codes of three letters for a hundredth of a currency. `GBp` is also one, unlike `GBP`.
 const SUBUNIT_CODES: &[&str] = &["GBX", "USX", "USC", "EUX", "EUC", "ZAC", "CTS", "ORE"];
 /// A longer cell is free text.
@@ -265,16 +266,32 @@ pub fn is_unit_symbol(character: char) -> bool {
 }
 
 /// Returns the code of the currency in `text`, such as `EUR` for `€/MWh`, or `None` for a subunit.
+/// `$` stays as it is.
 pub fn find_currency(text: &str) -> Option<String> {
     let currency = text.split_once('/').filter(|(_, unit)| is_mwh(unit));
     let currency = currency.map_or(text, |(currency, _)| currency.trim());
     match &*String::from_iter(currency.trim_end_matches('.').nfkc()).to_uppercase() {
         "€" | "EURO" => Some("EUR".into()),
         "£" => Some("GBP".into()),
-        "$" => Some("USD".into()),
+        "$" => Some("$".into()),
         code => {
             let is_code = code.len() == 3 && code.bytes().all(|byte| byte.is_ascii_uppercase());
             (is_code && currency != "GBp" && !SUBUNIT_CODES.contains(&code)).then(|| code.into())
         }
     }
+}
+
+/// Returns whether two results of [`find_currency`] can mean one currency.
+pub fn is_same_currency(first: &str, second: &str) -> bool {
+    let is_dollar = |sign, code| sign == "$" && DOLLARS.contains(&code);
+    first == second || is_dollar(first, second) || is_dollar(second, first)
+}
+
+/// Iterates over the words of a title or a note that state a common currency, alone or per MWh.
+pub fn iter_currency_words(text: &str) -> impl Iterator<Item = &str> {
+    let words = text.split(|c: char| c.is_whitespace() || "()[]:=,.;".contains(c));
+    words.filter(|word| {
+        let currency = word.split_once('/').filter(|(_, unit)| is_mwh(unit));
+        COMMON_CURRENCIES.contains(&currency.map_or(word, |(currency, _)| currency))
+    })
 }

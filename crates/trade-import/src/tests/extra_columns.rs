@@ -8,6 +8,10 @@ fn create_column(header: &str, values: &[&str]) -> String {
 }
 
 fn list_notices(text: &str) -> Vec<String> {
+    read_file(text).notices
+}
+
+fn read_file(text: &str) -> crate::TradeFile {
     let (options, signer) = (ReadOptions::default(), parse_name("utility-000"));
     let file = parse_trades(
         &crate::TradeText::decode(text.as_bytes()),
@@ -16,7 +20,7 @@ fn list_notices(text: &str) -> Vec<String> {
         signer,
         None,
     );
-    file.unwrap().notices
+    file.unwrap()
 }
 
 #[test]
@@ -125,4 +129,22 @@ fn refuses_another_unit_in_the_header_or_the_cell_of_a_term() {
 fn refuses_an_appended_file_whose_status_is_under_another_header() {
     let text = create_column("note", &["a"]) + &create_column("status", &["X"]);
     assert_refused(&text, "row 3 is a header with \"status\" in place of \"note\"");
+}
+
+#[test]
+fn compares_the_currency_of_titles_notes_and_dollar_signs_with_the_ledger() {
+    let in_dollars = |code| format!("{HEADER} ($),currency\n{ROW},{code}\n");
+    for (text, accepted, refused) in [
+        (format!("Currency,GBP\n{HEADER}\n{ROW}\n"), "GBP", "EUR"),
+        (format!("All prices in £/MWh\n{HEADER}\n{ROW}\n"), "GBP", "EUR"),
+        (format!("{HEADER}\n{ROW}\n# Prices in NOK.\n"), "NOK", "EUR"),
+        (format!("{HEADER} ($)\n{ROW}\n"), "CAD", "RSD"),
+        (in_dollars("USD"), "USD", "AUD"),
+        (in_dollars("AUD"), "AUD", "USD"),
+    ] {
+        let currency = read_file(&text).currency.expect(&text);
+        let check = |code: &str| currency.check_ledger_currency(code.parse().unwrap()).is_ok();
+        assert_eq!((check(accepted), check(refused)), (true, false), "{text}");
+    }
+    assert!(read_file(&format!("Try our prices/MWh\n{HEADER}\n{ROW}\n")).currency.is_none());
 }

@@ -148,3 +148,15 @@ fn withdrawal_ends_the_resends_of_a_confirmation_that_may_be_superseded() {
     assert_eq!(Vec::from_iter(superseded.iter().map(|queued| queued.recipient)), [0]);
     assert_eq!((harness.list_outcomes(), &harness.pending_tags), (vec![(2, NotPending)], &vec![1]));
 }
+
+#[test]
+fn a_first_block_that_may_precede_a_stall_gives_no_confirmation_its_order() {
+    let mut harness = Harness::without_block(Default::default(), Default::default());
+    harness.is_system_time_ahead = true;
+    harness.finalize_block(1, &[]);
+    harness.submit_trade(harness.create_trade("x", 50), 0);
+    harness.finalize_block(2, &[]);
+    assert!(harness.sent.iter().all(|sent| sent.time_ms > 1_000));
+    harness.run_until(2_000);
+    assert!(!harness.sent.is_empty());
+}

@@ -34,6 +34,7 @@ pub struct Harness {
     /// Each producer's immediate reply. With `None` it is silent.
     pub replies: [Option<Reply>; 7],
     /// The rank of the producer of the next blocks.
+    pub is_system_time_ahead: bool,
     pub producer_rank: u16,
     /// The `attempt` of the next blocks.
     pub attempt: u32,
@@ -64,14 +65,21 @@ impl Harness {
     }
 
     pub fn with_config(config: FixtureConfig, options: DispatcherOptions) -> Self {
+        let mut harness = Self::without_block(config, options);
+        harness.finalize_block(1, &[]);
+        harness
+    }
+
+    pub fn without_block(config: FixtureConfig, options: DispatcherOptions) -> Self {
         let block_interval_ms = config.parameters.block_interval_ms;
         let fixture = Fixture::new(&FixtureConfig { producer_count: 7, ..config });
         let epochs = EpochRegistry::new(fixture.chain.clone());
         let name = get_utility_name(0);
         let key = fixture.member_keys[&name].clone();
-        let mut harness = Self {
+        Self {
             time_ms: block_interval_ms,
             replies: [Some(Reply::Accepted); 7],
+            is_system_time_ahead: false,
             producer_rank: 0,
             attempt: 0,
             sent: Vec::new(),
@@ -86,9 +94,7 @@ impl Harness {
             ledger: create_ledger(&fixture),
             origin: Instant::now(),
             fixture,
-        };
-        harness.finalize_block(1, &[]);
-        harness
+        }
     }
 
     pub fn create_trade(&self, trade_id: &str, price: i64) -> Trade {
@@ -226,7 +232,12 @@ impl Harness {
     pub fn read_clock(&self) -> Now {
         let time = Duration::from_millis(FIXTURE_GENESIS_TIME.0 + self.time_ms);
         let instant = self.origin + Duration::from_millis(self.time_ms);
-        Now { instant, estimate: time, lower_bound: time }
+        Now {
+            instant,
+            estimate: time,
+            lower_bound: time,
+            is_system_time_ahead: self.is_system_time_ahead,
+        }
     }
 
     fn exchange_requests(&mut self) {

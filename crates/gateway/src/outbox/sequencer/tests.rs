@@ -1,6 +1,6 @@
 use hinterland_types::Intent::{Confirm, Replace, Withdraw};
 use hinterland_types::testing::Fixture;
-use hinterland_types::{DateTime, Price};
+use hinterland_types::{DateTime, Price, Timestamp};
 
 use super::Status::*;
 use super::*;
@@ -9,9 +9,7 @@ use crate::outbox::submission::{RequestOptions, find_repeated_index};
 const RECOVERY_DURATION: Duration = Duration::from_secs(35);
 /// The ledger no longer retains the result of terms with this price.
 const OLD_PRICE: i64 = 99;
-const ACCEPTANCE_SLOT: u64 = 7;
-/// The slot that starts 30 s after [`ACCEPTANCE_SLOT`].
-const FIRST_EXPIRY: Slot = Slot(ACCEPTANCE_SLOT + 60);
+const FIRST_EXPIRY: Slot = Slot(67);
 
 /// All submissions have one identity, and the price stands for the terms.
 fn create_history(requests: &[(Intent, i64, Status)]) -> Vec<Submission> {
@@ -24,7 +22,8 @@ fn create_history(requests: &[(Intent, i64, Status)]) -> Vec<Submission> {
         was_executed: status == Pending,
         intent,
         trade: Trade { price_per_mwh: Price(price), ..trade.clone() },
-        accepted_at: DateTime(Fixture::default().chain.get_slot_start(Slot(ACCEPTANCE_SLOT))),
+        accepted_at: DateTime(Timestamp(0)),
+        first_expiry: FIRST_EXPIRY,
         options: RequestOptions::default(),
     };
     requests.iter().zip(1..).map(create_submission).collect()
@@ -40,8 +39,7 @@ impl Harness {
     fn recover(requests: &[(Intent, i64, Status)]) -> Self {
         let now = Instant::now();
         let is_retained = |trade: &Trade| trade.price_per_mwh.0 != OLD_PRICE;
-        let mut sequencer =
-            Sequencer::new(Fixture::default().chain, now + RECOVERY_DURATION, is_retained);
+        let mut sequencer = Sequencer::new(now + RECOVERY_DURATION, is_retained);
         let history = create_history(requests);
         for submission in history.iter().filter(|submission| submission.status.is_open()) {
             sequencer.recover_submission(submission, &history);
@@ -111,7 +109,7 @@ fn a_refused_replacement_leaves_the_earlier_terms_open() {
     harness.advance_time(RECOVERY_DURATION);
     harness.assert_sends(&[(2, Replace, 2)]);
     harness.answer_with(2, OutsideLimits).assert_changes(&[(2, OutsideLimits)]);
-    harness.assert_sends(&[(1, Replace, 1)]);
+    harness.assert_sends(&[(1, Intent::RepeatReplace(Slot(0)), 1)]);
 }
 
 #[test]
@@ -208,4 +206,20 @@ fn a_repeated_request_is_sent_again_only_after_an_uncorrected_refusal() {
         assert_eq!(find_repeated_index(&history, trade, *intent, None), expected, "{requests:?}");
         assert_eq!(find_repeated_index(&history, trade, *intent, Some("new")), None);
     }
+}
+
+#[test]
+fn a_submission_outranks_each_batch_that_may_have_been_sent_and_no_more() {
+    let history = create_history(&[(Replace, 1, Accepted)]);
+    let select = |harness: &Harness, expiry_slot| {
+        harness.sequencer.select_first_expiry(expiry_slot, history.last())
+    };
+    let mut harness = Harness::recover(&[]);
+    harness.accept_request(Replace, 1);
+    assert_eq!(select(&harness, Slot(1)), FIRST_EXPIRY);
+    harness.assert_sends(&[(1, Replace, 1)]);
+    assert_eq!(select(&harness, FIRST_EXPIRY), FIRST_EXPIRY.next());
+    assert_eq!(select(&harness, Slot(99)), Slot(99));
+    let harness = Harness::recover(&[(Replace, 1, Accepted)]);
+    assert_eq!(select(&harness, FIRST_EXPIRY), FIRST_EXPIRY.next());
 }
