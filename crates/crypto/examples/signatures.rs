@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use rustix::time::{ClockId, clock_gettime};
 
 const SAMPLE_COUNT: usize = 40;
-const CLIENT_KEY_COUNT: usize = 40;
+const GROUP_SIZES: [usize; 8] = [1, 4, 24, 40, 100, 256, 512, 1_024];
 /// Several times the size of an L2 cache.
 const EVICTION_BYTES: usize = 8 << 20;
 const CACHE_LINE_BYTES: usize = 64;
@@ -77,12 +77,18 @@ impl Validators {
     }
 }
 
-fn create_ed25519_case<'a>(scheme: &'a StandardScheme, keys: &'a [SigningKey]) -> Case<'a> {
+fn create_ed25519_case<'a>(
+    scheme: &'a StandardScheme,
+    keys: &'a [SigningKey],
+    has_hints: bool,
+) -> Case<'a> {
     Box::new(move || {
         let create_claim = |key: &SigningKey| {
             let public_key = key.public_key();
             let digest = Hash(rand::random());
-            SignatureClaim { public_key, digest, signature: scheme.sign(key, &digest) }
+            let signature = scheme.sign(key, &digest);
+            let hint = SignatureHint::compute(&signature).filter(|_| has_hints);
+            SignatureClaim { public_key, digest, signature, hint }
         };
         let claims: Vec<_> = keys.iter().map(create_claim).collect();
         Box::new(move || assert!(scheme.verify_all(&claims)))
@@ -115,10 +121,12 @@ fn main() {
     println!("{:44} {:>8} {:>8}", "Operation", "Warm", "Cold");
     let small = Validators::generate(100);
     let large = Validators::generate(1_000);
-    let keys = [(); CLIENT_KEY_COUNT].map(|()| SigningKey::generate());
-    for count in [1, 4, CLIENT_KEY_COUNT] {
-        let case = create_ed25519_case(&small.scheme, &keys[..count]);
-        print_row(format!("Verify {count} Ed25519"), case);
+    for count in GROUP_SIZES {
+        let keys = Vec::from_iter((0..count).map(|_| SigningKey::generate()));
+        for (has_hints, suffix) in [(false, ""), (true, " with hints")] {
+            let case = create_ed25519_case(&small.scheme, &keys, has_hints);
+            print_row(format!("Verify {count} Ed25519{suffix}"), case);
+        }
     }
     print_row("Sign a vote".into(), small.create_signing_case());
     for validators in [&small, &large] {

@@ -27,3 +27,16 @@ impl<K: Eq + Hash, V: Copy, const CAPACITY: usize> BoundedCache<K, V, CAPACITY> 
         value
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_cache_discards_its_results() {
+        let cache = BoundedCache::<u8, u8, 2>::new();
+        let keys = [1, 2, 1, 3, 3, 1];
+        let values = (0..).zip(keys).map(|(call, key)| cache.get_or_compute(key, || call));
+        assert_eq!(Vec::from_iter(values), [0, 1, 0, 3, 3, 5]);
+    }
+}

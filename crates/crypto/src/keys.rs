@@ -4,13 +4,13 @@
 use std::fmt;
 
 use blst::min_sig;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use hinterland_encoding::define_byte_string;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::Hash;
 use crate::bls::MessagePoint;
-use crate::ed25519::decompress_key;
 
 define_byte_string!(
     /// An Ed25519 public key.
@@ -36,7 +36,7 @@ define_byte_string!(
 
 impl PublicKey {
     pub fn has_small_order(&self) -> bool {
-        decompress_key(*self).is_some_and(|point| point.is_small_order())
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| point.is_small_order())
     }
 }
 

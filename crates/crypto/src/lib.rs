@@ -7,6 +7,7 @@ mod hash;
 mod keys;
 mod signature_scheme;
 
+pub use ed25519::SignatureHint;
 pub use hash::*;
 pub use keys::*;
 pub use signature_scheme::*;

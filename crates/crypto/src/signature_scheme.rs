@@ -7,8 +7,8 @@ use crate::bls::{KeySet, MessagePoint, sum_shares};
 use crate::bounded_cache::BoundedCache;
 use crate::ed25519::verify_claims;
 use crate::{
-    CompressedSignature, Hash, PublicKey, Signature, SignatureShare, SigningKey, VotingKey,
-    VotingPublicKey,
+    CompressedSignature, Hash, PublicKey, Signature, SignatureHint, SignatureShare, SigningKey,
+    VotingKey, VotingPublicKey,
 };
 
 hinterland_encoding::define_counter!(
@@ -27,6 +27,13 @@ pub struct SignatureClaim {
     pub public_key: PublicKey,
     pub digest: Hash,
     pub signature: Signature,
+    pub hint: Option<SignatureHint>,
+}
+
+impl SignatureClaim {
+    pub fn new(public_key: PublicKey, digest: Hash, signature: Signature) -> Self {
+        Self { public_key, digest, signature, hint: None }
+    }
 }
 
 pub trait SignatureScheme: Send + Sync {

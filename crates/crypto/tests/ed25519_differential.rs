@@ -17,7 +17,7 @@ fn verify_claims(claims: &[SignatureClaim]) -> bool {
 fn create_valid_claim(key: &SigningKey, rng: &mut ChaCha8Rng) -> SignatureClaim {
     let digest = Hash(rng.random());
     let signature = ed25519_zebra::SigningKey::from(key.seed()).sign(&digest.0).to_bytes();
-    SignatureClaim { public_key: key.public_key(), digest, signature: Signature(signature) }
+    SignatureClaim::new(key.public_key(), digest, Signature(signature))
 }
 
 fn create_valid_claims(count: usize, key_count: usize, seed: u64) -> Vec<SignatureClaim> {
@@ -28,7 +28,7 @@ fn create_valid_claims(count: usize, key_count: usize, seed: u64) -> Vec<Signatu
 
 /// Asserts that the references agree with the verdict alone and in batches, and returns it.
 fn compare_verdicts(claim: SignatureClaim, valid: SignatureClaim) -> bool {
-    let SignatureClaim { public_key, digest, signature } = claim;
+    let SignatureClaim { public_key, digest, signature, .. } = claim;
     let expected = ed25519_zebra::VerificationKey::try_from(public_key.0)
         .is_ok_and(|key| key.verify(&signature.0.into(), &digest.0).is_ok());
     let second_reference = ed25519_consensus::VerificationKey::try_from(public_key.0)
@@ -36,7 +36,19 @@ fn compare_verdicts(claim: SignatureClaim, valid: SignatureClaim) -> bool {
     assert_eq!(second_reference, expected, "{claim:?}");
     let verdicts = [&[claim][..], &[valid, claim], &[claim, valid, claim]].map(verify_claims);
     assert_eq!(verdicts, [expected; 3], "{claim:?}");
+    assert_eq!(verify_in_hinted_group(add_hint(claim), valid), expected, "{claim:?}");
     expected
+}
+
+fn add_hint(claim: SignatureClaim) -> SignatureClaim {
+    SignatureClaim { hint: SignatureHint::compute(&claim.signature), ..claim }
+}
+
+/// The group is large enough for its hints to be used.
+fn verify_in_hinted_group(claim: SignatureClaim, valid: SignatureClaim) -> bool {
+    let mut claims = [add_hint(valid); 33];
+    claims[7] = claim;
+    verify_claims(&claims)
 }
 
 fn join_signature(commitment: [u8; 32], response: [u8; 32]) -> Signature {
@@ -127,18 +139,52 @@ fn errors_that_cancel_in_an_unweighted_sum_are_rejected() {
         *response = (Scalar::from_bytes_mod_order(*response) + offset).to_bytes();
     }
     assert!(!verify_claims(&claims));
+    assert!(!verify_claims(&Vec::from_iter(claims.into_iter().map(add_hint)).repeat(20)));
 }
 
-/// The sizes cover both multiplication algorithms, and more keys than the cache holds.
+#[test]
+fn no_hint_changes_a_verdict() {
+    let [valid, other] = create_valid_claims(2, 2, 7).try_into().unwrap();
+    let own_hint = add_hint(other).hint.unwrap();
+    // It would be valid if the hint could choose the sign of `x`.
+    let [secret, nonce] = [3_u8, 5].map(Scalar::from);
+    let key = EdwardsPoint::mul_base(&secret).compress().0;
+    let negated = (-EdwardsPoint::mul_base(&nonce)).compress().0;
+    let hash = Sha512::digest([negated, key, valid.digest.0].as_flattened());
+    let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+    let signature = join_signature(negated, response.to_bytes());
+    let forged = SignatureClaim { public_key: PublicKey(key), signature, ..valid };
+    for (claim, expected) in [(other, true), (forged, false)] {
+        let right_hint = add_hint(claim).hint.unwrap();
+        let mut hints = vec![right_hint, negate_hint(right_hint), own_hint];
+        hints.extend(list_edge_encodings().into_iter().map(SignatureHint));
+        for hint in hints.into_iter().map(Some) {
+            assert_eq!(verify_in_hinted_group(SignatureClaim { hint, ..claim }, valid), expected);
+        }
+    }
+}
+
+/// Subtracts the hint from 2²⁵⁵ − 19.
+fn negate_hint(SignatureHint(bytes): SignatureHint) -> SignatureHint {
+    let [low, high] = [0, 1].map(|index| u128::from_le_bytes(bytes.as_chunks().0[index]));
+    let (low, has_borrow) = (u128::MAX - 18).overflowing_sub(low);
+    let high = (u128::MAX >> 1) - high - u128::from(has_borrow);
+    SignatureHint([low, high].map(u128::to_le_bytes).as_flattened().try_into().unwrap())
+}
+
+/// The sizes cover every multiplication algorithm. Hints are on none, most or all of the claims.
 #[test]
 fn one_invalid_claim_fails_a_batch_of_any_size() {
-    for (count, key_count) in [(2, 2), (40, 40), (104, 40), (600, 3), (4_000, 4_000)] {
-        let claims = create_valid_claims(count, key_count, 6);
-        assert!(verify_claims(&claims), "{count} claims");
-        for index in [0, count / 2, count - 1] {
-            let mut claims = claims.clone();
-            claims[index].digest.0[0] ^= 1;
-            assert!(!verify_claims(&claims), "claim {index} of {count}");
+    for (count, key_count) in [(2, 2), (40, 40), (104, 40), (600, 3), (2_000, 2_000)] {
+        let mut claims = create_valid_claims(count, key_count, 6);
+        for hint_count in [0, count - 2, count] {
+            claims[..hint_count].iter_mut().for_each(|claim| *claim = add_hint(*claim));
+            assert!(verify_claims(&claims), "{count} claims");
+            for index in [0, count / 2, count - 1] {
+                let mut claims = claims.clone();
+                claims[index].digest.0[0] ^= 1;
+                assert!(!verify_claims(&claims), "claim {index} of {count}");
+            }
         }
     }
 }

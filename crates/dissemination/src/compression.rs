@@ -1,27 +1,39 @@
 //! The compression of runs, which encodes their batches by column. It halves the bytes, packets and chunks
-//! per trade. See `journal/data-path/column-encoding.md`.
+//! per trade. See `journal/data-path/column-encoding.md`. The hints of the batches' signatures precede the
+//! columns.
 
 use std::sync::Arc;
 
-use hinterland_types::{Batch, append_columns, decode_columns};
+use borsh::BorshDeserialize;
+use hinterland_types::{Batch, SignatureHint, append_columns, decode_columns, encode};
 
 use crate::MAX_RUN_BYTES;
 
 /// A payload expands by at most this factor, so the limits on bytes also bound the receivers' work.
 const MAX_EXPANSION: usize = 3;
 
-/// Returns the columns of `batches`, padded to stay within `MAX_EXPANSION`. Returns `None` unless that is
-/// shorter than `encoded_length`, the sum of their encoded lengths.
+/// Returns the hints and the columns of `batches`, padded to stay within `MAX_EXPANSION`. Returns `None`
+/// unless the columns are shorter than `encoded_length`, the sum of the batches' encoded lengths.
 pub(crate) fn compress_run(batches: &[Arc<Batch>], encoded_length: usize) -> Option<Vec<u8>> {
-    let mut payload = Vec::with_capacity(encoded_length);
+    let mut hints = Vec::from_iter(batches.iter().map(|batch| batch.get_hint()));
+    while hints.pop_if(|hint| hint.is_none()).is_some() {}
+    let mut payload = encode(&hints);
+    let max_length = MAX_RUN_BYTES.min(payload.len() + encoded_length);
+    payload.reserve(encoded_length);
     append_columns(&mut payload, batches);
     payload.resize(payload.len().max(encoded_length.div_ceil(MAX_EXPANSION)), 0);
-    (payload.len() < encoded_length).then_some(payload)
+    (payload.len() < max_length).then_some(payload)
 }
 
 /// Returns `None` if `payload` is malformed, or expands beyond `MAX_EXPANSION` or the longest run.
-pub(crate) fn decompress_run(payload: &[u8]) -> Option<Vec<Arc<Batch>>> {
-    decode_columns(payload, (payload.len() * MAX_EXPANSION).min(MAX_RUN_BYTES)).ok()
+pub(crate) fn decompress_run(mut payload: &[u8]) -> Option<Vec<Arc<Batch>>> {
+    let max_bytes = (payload.len() * MAX_EXPANSION).min(MAX_RUN_BYTES);
+    let hints = Vec::<Option<SignatureHint>>::deserialize(&mut payload).ok()?;
+    let batches = decode_columns(payload, max_bytes).ok()?;
+    for (batch, hint) in batches.iter().zip(hints) {
+        hint.into_iter().for_each(|hint| batch.set_hint(hint));
+    }
+    Some(batches)
 }
 
 #[cfg(test)]
@@ -49,6 +61,17 @@ mod tests {
         assert_eq!(payload.len(), encoded_length.div_ceil(3));
         assert_eq!(decompress_run(&payload), Some(batches));
         assert_eq!(decompress_run(&payload[..payload.len() - 1]), None);
+    }
+
+    #[test]
+    fn run_carries_the_hints_that_its_batches_have() {
+        let batches = Vec::from_iter((1..=4).map(|count| create_run(1, 10 * count).0.remove(0)));
+        [&batches[0], &batches[2]].into_iter().for_each(|batch| batch.compute_hint());
+        let encoded_length = batches.iter().map(|batch| batch.encoded_length()).sum();
+        let decoded = decompress_run(&compress_run(&batches, encoded_length).unwrap()).unwrap();
+        let list_hints = |run: &[Arc<Batch>]| Vec::from_iter(run.iter().map(|b| b.get_hint()));
+        assert_eq!(list_hints(&decoded), list_hints(&batches));
+        assert_eq!(list_hints(&decoded).into_iter().flatten().count(), 2);
     }
 
     #[test]

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::packed_trades::{PackedTrades, append_packed_trades};
 use crate::{
     BatchId, Chain, ChainId, Directory, Hash, Name, Nonce, Outcome, PublicKey, ResolvedTrades,
-    SessionId, Signable, Signature, SignatureClaim, SignedTransaction, SigningKey, Slot, Trade,
-    TradeDigests, TradeError, TradeRef, Transaction, TransactionError, encode,
+    SessionId, Signable, Signature, SignatureClaim, SignatureHint, SignedTransaction, SigningKey,
+    Slot, Trade, TradeDigests, TradeError, TradeRef, Transaction, TransactionError, encode,
 };
 
 pub const MAX_BATCH_CONFIRMATIONS: usize = 1_000;
@@ -162,6 +162,8 @@ pub struct Batch {
     transaction: Option<Box<SignedTransaction>>,
     encoded_content: Vec<u8>,
     signature: Signature,
+    /// No encoding of the batch includes it.
+    hint: OnceLock<SignatureHint>,
     pub(crate) digests: OnceLock<TradeDigests>,
     /// Set once [`Batch::verify_all`] has accepted this value, so that the work is done once.
     verdict: OnceLock<Verdict>,
@@ -271,6 +273,7 @@ impl Batch {
             transaction: intent.is_none().then(|| borsh::from_slice(input)).transpose()?,
             encoded_content,
             signature,
+            hint: OnceLock::new(),
             digests: OnceLock::new(),
             verdict: OnceLock::new(),
         })
@@ -422,6 +425,20 @@ impl Batch {
         self.signature
     }
 
+    pub fn get_hint(&self) -> Option<SignatureHint> {
+        self.hint.get().copied()
+    }
+
+    /// Keeps an earlier hint. The hint may be wrong.
+    pub fn set_hint(&self, hint: SignatureHint) {
+        self.hint.get_or_init(|| hint);
+    }
+
+    /// Does once, for all nodes, the part of the signature's verification that a hint saves.
+    pub fn compute_hint(&self) {
+        SignatureHint::compute(&self.signature).into_iter().for_each(|hint| self.set_hint(hint));
+    }
+
     pub fn encoded_length(&self) -> usize {
         size_of::<u32>() + self.encoded_content.len() + size_of::<Signature>()
     }
@@ -508,7 +525,15 @@ impl Batch {
         let public_key = directory.participants()[trades.get_signer_index()].public_key;
         let digest = chain.compute_digest(&self.id);
         Ok((
-            vec![(signer, SignatureClaim { public_key, digest, signature: self.signature })],
+            vec![(
+                signer,
+                SignatureClaim {
+                    public_key,
+                    digest,
+                    signature: self.signature,
+                    hint: self.get_hint(),
+                },
+            )],
             trades,
         ))
     }

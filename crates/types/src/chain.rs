@@ -201,7 +201,7 @@ impl Chain {
 
     pub fn verify(&self, key: PublicKey, message: &impl Signable, signature: Signature) -> bool {
         let digest = self.compute_digest(message);
-        self.scheme().verify_all(&[SignatureClaim { public_key: key, digest, signature }])
+        self.scheme().verify_all(&[SignatureClaim::new(key, digest, signature)])
     }
 
     pub fn sign_share(&self, key: &VotingKey, message: &impl Signable) -> SignatureShare {

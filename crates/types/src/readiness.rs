@@ -143,7 +143,7 @@ impl NodeChange {
         let claims = signatures.iter().map(|&ReadinessSignature { node, slot, signature }| {
             let public_key = self.find_next_keys(chain, node)?.network_key;
             let digest = chain.compute_digest(&Readiness { change_digest, node, slot });
-            Some(SignatureClaim { public_key, digest, signature })
+            Some(SignatureClaim::new(public_key, digest, signature))
         });
         let claims: Option<Vec<_>> = claims.collect();
         let is_valid = claims.is_some_and(|claims| chain.scheme().verify_all(&claims));

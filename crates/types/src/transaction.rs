@@ -507,7 +507,7 @@ impl SignedTransaction {
             let public_key = self.find_signing_key(directory, signer);
             let public_key =
                 public_key.ok_or(TransactionError::ForeignSigner { signer, authority })?;
-            Ok((signer, SignatureClaim { public_key, digest, signature }))
+            Ok((signer, SignatureClaim::new(public_key, digest, signature)))
         };
         signatures.iter().map(create_claim).collect()
     }

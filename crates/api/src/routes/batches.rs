@@ -73,6 +73,7 @@ pub async fn submit_batch(
     if batch.expiry_slot() >= state.chain.get_slot_at(state.get_block_timestamp()) {
         admit_signed_request(signer, batch_id).await?;
     }
+    batch.compute_hint();
     let record_refusal = |error: &ApiError| {
         if error.code() == ErrorCode::Overloaded {
             sender.refuse_signer(signer, state.limits.batch_refusal_time);

@@ -23,7 +23,12 @@ async fn batch_is_acknowledged_in_json_and_in_borsh_without_a_token() {
             (answer.status, answer.body),
             (202, json!({"batch_id": batch.id()}).to_string().into())
         );
-        assert_eq!(server.accepted_batches.try_recv().unwrap(), batch);
+        let accepted = server.accepted_batches.try_recv().unwrap();
+        assert_eq!(accepted, batch);
+        assert_eq!(
+            accepted.get_hint().unwrap(),
+            SignatureHint::compute(&batch.signature()).unwrap()
+        );
     }
 }
 

@@ -90,6 +90,7 @@ fn small_order_vectors_have_one_verdict_singly_and_in_a_batch() {
     let key = SigningKey::from(Hash([1; 32]));
     let digest = Hash([2; 32]);
     let honest = SignatureClaim {
+        hint: None,
         public_key: key.public_key(),
         digest,
         signature: scheme.sign(&key, &digest),
@@ -98,8 +99,7 @@ fn small_order_vectors_have_one_verdict_singly_and_in_a_batch() {
         for commitment in SMALL_ORDER_POINTS {
             for (scalar, expected) in [("00", true), ("01", false), ("ff", false)] {
                 let signature = format!("{commitment}{}", scalar.repeat(32)).parse().unwrap();
-                let claim =
-                    SignatureClaim { public_key: public_key.parse().unwrap(), digest, signature };
+                let claim = SignatureClaim::new(public_key.parse().unwrap(), digest, signature);
                 let verdicts = [&[claim][..], &[honest, claim], &[claim, claim]]
                     .map(|claims| scheme.verify_all(claims));
                 assert_eq!(verdicts, [expected; 3], "{claim:?}");
