@@ -140,12 +140,13 @@ pub(crate) fn execute_block(
         transition.prepare_group(&group);
         group.visit_requests(|_, request| {
             let outcome = given_outcomes.next().copied();
-            let outcome = outcome.unwrap_or_else(|| decide_outcome(&transition, request));
+            let outcome = outcome.unwrap_or_else(|| decide_outcome(&mut transition, request));
             transition.apply_outcome(request, outcome);
         });
     });
     for batch in batches {
         let Some(transaction) = batch.transaction() else { continue };
+        transition.clearing.apply_all_deferred(parallelism);
         let context =
             &mut BookingContext { identities: &mut identities, source, signer: batch.signer() };
         transition.execute_transaction(transaction, context);

@@ -10,7 +10,7 @@ use hinterland_types::{
 };
 use smallvec::SmallVec;
 
-use crate::trie::{Entry, Trie, sort_changes};
+use crate::trie::{Entry, Trie};
 
 /// A block merges an account's recent changes into its trie once there are this many.
 const MERGE_CHANGE_COUNT: usize = 256;
@@ -121,7 +121,7 @@ impl Positions {
         changes: &[PositionChange],
     ) -> Trie<PositionRecord> {
         let sums = sum_position_changes(self.iter_recent_blocks().flatten().chain(changes));
-        let sums = sort_changes(sums.map(|sum| (sum.get_key(), sum)));
+        let sums = Vec::from_iter(sums.into_iter().map(|sum| (sum.get_key(), sum)));
         self.trie.update(hasher, &sums, &|old, change| {
             let sum = old.map_or(0, |old| old.net_quantity_mwh.0) + change.net_quantity_mwh.0;
             (sum != 0).then_some(PositionRecord { net_quantity_mwh: Amount(sum), ..*change })

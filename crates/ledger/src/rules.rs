@@ -1,14 +1,16 @@
-//! The settlement rules. They decide the outcome of one confirmation and change nothing.
+//! The settlement rules. They decide the outcome of one confirmation and change no value
+//! of the state.
 
 use hinterland_types::{Amount, Intent, Outcome, TradeIndexes, TradeRef};
 
+use crate::clearing::get_max_increase;
 use crate::request::Request;
 use crate::transition::Transition;
 
 /// Decides `request` on the state that `transition` has reached. The first rule that applies gives
 /// the outcome.
 #[inline]
-pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outcome {
+pub(crate) fn decide_outcome(transition: &mut Transition, request: &Request) -> Outcome {
     let trade = &request.trade;
     let cutoffs = &transition.cutoffs;
     let directory = &*transition.parent.directory;
@@ -97,7 +99,7 @@ pub(crate) fn decide_outcome(transition: &Transition, request: &Request) -> Outc
 }
 
 /// 8. No party's exposure rises above its credit limit plus its collateral.
-fn check_credit(transition: &Transition, request: &Request) -> Outcome {
+fn check_credit(transition: &mut Transition, request: &Request) -> Outcome {
     let Request { trade, indexes, .. } = request;
     let is_overexposed = |&party: &usize| !is_trade_covered(transition, trade, *indexes, party);
     match [indexes.buyer, indexes.seller].into_iter().find(is_overexposed) {
@@ -111,7 +113,7 @@ fn check_credit(transition: &Transition, request: &Request) -> Outcome {
 /// Returns whether the headroom of the buyer or seller with the index `party` covers `trade`.
 #[inline(always)]
 pub(crate) fn is_trade_covered(
-    transition: &Transition,
+    transition: &mut Transition,
     trade: &TradeRef,
     indexes: TradeIndexes,
     party: usize,
@@ -119,14 +121,21 @@ pub(crate) fn is_trade_covered(
     let Amount(amount) = trade.compute_amount();
     let is_seller = party == indexes.seller;
     let payment = if is_seller { -amount } else { amount };
+    // The first check uses bounds, which spare a party that is far from its limit the lookup of its positions.
     let Some(risk_price) = transition.clearing.find_risk_price(indexes.zone) else {
         let is_payer = is_seller == (amount < 0);
-        return !is_payer || payment <= transition.get_headroom(party).0;
+        if !is_payer || payment <= transition.get_headroom(party).0 {
+            return true;
+        }
+        transition.clearing.apply_deferred(party);
+        return payment <= transition.get_headroom(party).0;
     };
-    let max_increase = transition.get_headroom(party).0.max(0);
     let change = trade.list_position_changes(indexes.zone)[usize::from(is_seller)];
-    // This bound spares a party that is far from its limit the lookup of its positions.
-    let max_short_increase = -i128::from(change.quantity_mwh.0.min(0)) * i128::from(risk_price.0);
-    payment + max_short_increase <= max_increase
-        || payment + transition.clearing.predict_exposure_change(party, &change).0 <= max_increase
+    if payment + get_max_increase(&change, risk_price).0 <= transition.get_headroom(party).0.max(0)
+    {
+        return true;
+    }
+    transition.clearing.apply_deferred(party);
+    let Amount(increase) = transition.clearing.predict_exposure_change(party, &change);
+    payment + increase <= transition.get_headroom(party).0.max(0)
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
@@ -12,12 +13,13 @@ use sha2::{Digest, Sha256};
 
 use crate::merkle::{LeafHasher, LeafKind, TrieEntry, compute_trie_root, hash_node};
 use crate::varint::{append_varint, encode_zigzag};
-use crate::{Amount, Hash, Name, Quantity, QuarterHour, TradeRef, append_encoding};
+use crate::{Amount, Hash, Name, Quantity, QuarterHour, TradeRef};
 
 /// The number of units of a position in one unit of a quantity. It is divisible by 4.
 const POSITION_UNITS_PER_QUANTITY_UNIT: u32 = 100;
-/// The number of distinct positions that the changes of one account rarely exceed.
-const EXPECTED_POSITION_COUNT: usize = 400;
+/// The number of hours and zones that the changes of one account rarely exceed.
+const EXPECTED_HOUR_COUNT: usize = 110;
+const QUARTERS_PER_HOUR: u32 = 4;
 
 /// A participant's net energy in one zone and quarter-hour. A buyer's is positive.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,35 +76,107 @@ pub struct PositionChange {
 }
 
 impl PositionChange {
+    /// Returns the number of its quarter-hours, and the energy of each in the units of a position.
+    #[inline]
+    fn get_share(&self) -> (u32, i128) {
+        let period_count = u32::from(self.duration_min / 15).max(1);
+        let unit_count = POSITION_UNITS_PER_QUANTITY_UNIT / period_count;
+        (period_count, i128::from(self.quantity_mwh.0) * i128::from(unit_count))
+    }
+
     /// Iterates over the equal shares of the change's quarter-hours.
     #[inline]
     pub fn iter_shares(&self) -> impl Iterator<Item = PositionRecord> + use<> {
-        let &Self { zone_index, delivery_start, duration_min, quantity_mwh } = self;
-        let period_count = u32::from(duration_min / 15).max(1);
-        let unit_count = POSITION_UNITS_PER_QUANTITY_UNIT / period_count;
-        let net_quantity_mwh = Amount(i128::from(quantity_mwh.0) * i128::from(unit_count));
+        let &Self { zone_index, delivery_start, .. } = self;
+        let (period_count, share) = self.get_share();
         (0..period_count).map(move |offset| PositionRecord {
             zone_index,
             delivery_start: QuarterHour(delivery_start.0.saturating_add(offset)),
-            net_quantity_mwh,
+            net_quantity_mwh: Amount(share),
+        })
+    }
+
+    /// Iterates over the shares from `first_delivery` on, by hour. Most changes are within one.
+    #[inline(always)]
+    pub fn iter_hours(
+        &self,
+        first_delivery: QuarterHour,
+    ) -> impl Iterator<Item = (ZoneHour, HourQuantities)> + use<> {
+        let (zone_index, (period_count, share)) = (self.zone_index, self.get_share());
+        let start = self.delivery_start.0.max(first_delivery.0);
+        let end = self.delivery_start.0.saturating_add(period_count);
+        let end_hour = if start < end { end.div_ceil(QUARTERS_PER_HOUR) } else { 0 };
+        (start / QUARTERS_PER_HOUR..end_hour).map(move |hour| {
+            // A mask instead of a branch, which the mixed durations would make unpredictable.
+            let get_share = |quarter: u32| {
+                let offset = (hour * QUARTERS_PER_HOUR + quarter).wrapping_sub(start);
+                share & -i128::from(offset < end - start)
+            };
+            (
+                ZoneHour::new(hour, zone_index),
+                [get_share(0), get_share(1), get_share(2), get_share(3)],
+            )
         })
     }
 }
 
-/// Spreads `changes` over their quarter-hours, and returns the sum for each in any order.
+/// The energy of each quarter of an hour, in the units of a position.
+pub type HourQuantities = [i128; QUARTERS_PER_HOUR as usize];
+
+/// An hour in a zone. They are ordered by the hour first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
+pub struct ZoneHour(u64);
+
+impl ZoneHour {
+    #[inline]
+    fn new(hour: u32, zone_index: u16) -> Self {
+        Self(u64::from(hour) << u16::BITS | u64::from(zone_index))
+    }
+
+    /// Returns the hour of `delivery_start`, and its index in the [`HourQuantities`].
+    #[inline]
+    pub fn locate_delivery(zone_index: u16, delivery_start: QuarterHour) -> (Self, usize) {
+        let hour = Self::new(delivery_start.0 / QUARTERS_PER_HOUR, zone_index);
+        (hour, (delivery_start.0 % QUARTERS_PER_HOUR) as usize)
+    }
+
+    /// Returns the number of hours since the Unix epoch.
+    #[inline]
+    pub fn get_hour(self) -> u32 {
+        (self.0 >> u16::BITS) as u32
+    }
+
+    #[inline]
+    pub fn get_zone_index(self) -> u16 {
+        self.0 as u16
+    }
+}
+
+/// Spreads `changes` over their quarter-hours, and returns the sums that are not zero, ordered by key.
 pub fn sum_position_changes<'a>(
     changes: impl Iterator<Item = &'a PositionChange>,
-) -> impl Iterator<Item = PositionRecord> {
-    let mut sums = HashMap::<_, i128>::with_capacity(EXPECTED_POSITION_COUNT);
-    changes.flat_map(PositionChange::iter_shares).for_each(|share| {
-        *sums.entry((share.zone_index, share.delivery_start)).or_default() +=
-            share.net_quantity_mwh.0;
+) -> Vec<PositionRecord> {
+    let mut sums = HashMap::<ZoneHour, HourQuantities>::with_capacity(EXPECTED_HOUR_COUNT);
+    changes.for_each(|change| {
+        for (hour, shares) in change.iter_hours(QuarterHour(0)) {
+            let sums = sums.entry(hour).or_default();
+            (0..shares.len()).for_each(|quarter| sums[quarter] += shares[quarter]);
+        }
     });
-    sums.into_iter().map(|((zone_index, delivery_start), sum)| PositionRecord {
-        zone_index,
-        delivery_start,
-        net_quantity_mwh: Amount(sum),
-    })
+    let mut hours = Vec::from_iter(sums.iter().map(|(&hour, sums)| (hour, sums)));
+    hours.sort_unstable_by_key(|&(hour, _)| hour);
+    let mut records = Vec::with_capacity(hours.len() * QUARTERS_PER_HOUR as usize);
+    for zones in hours.chunk_by(|left, right| left.0.get_hour() == right.0.get_hour()) {
+        for quarter in 0..QUARTERS_PER_HOUR {
+            records.extend(zones.iter().map(|(hour, sums)| PositionRecord {
+                zone_index: hour.get_zone_index(),
+                delivery_start: QuarterHour(hour.get_hour() * QUARTERS_PER_HOUR + quarter),
+                net_quantity_mwh: Amount(sums[quarter as usize]),
+            }));
+        }
+    }
+    records.retain(|record| record.net_quantity_mwh.0 != 0);
+    records
 }
 
 impl TradeRef<'_> {
@@ -130,9 +204,11 @@ impl ChangeHasher {
     }
 
     pub fn append_changes(&mut self, changes: &[PositionChange]) {
-        let mut bytes = Vec::with_capacity(size_of_val(changes));
-        changes.iter().for_each(|change| append_encoding(&mut bytes, change));
-        self.0.update(bytes);
+        for change in changes {
+            let mut bytes = ArrayVec::<u8, { size_of::<PositionChange>() }>::new();
+            BorshSerialize::serialize(change, &mut bytes).expect("the encoding has no padding");
+            self.0.update(bytes);
+        }
     }
 
     pub fn compute_positions_root(&self, trie_root: Hash) -> Hash {

@@ -52,7 +52,7 @@ impl Sums {
     /// Yields the participant, the zone, the quarter-hour and the net energy.
     pub fn iter_positions(&self) -> impl Iterator<Item = (Name, Name, QuarterHour, Amount)> {
         self.changes.iter().flat_map(|(&(participant, zone), changes)| {
-            let records = sum_position_changes(changes.iter());
+            let records = sum_position_changes(changes.iter()).into_iter();
             records.map(move |r| (participant, zone, r.delivery_start, r.net_quantity_mwh))
         })
     }

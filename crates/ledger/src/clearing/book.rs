@@ -34,6 +34,11 @@ impl BookEntry {
         Self { book, paid_obligations: Trie::EMPTY, short_positions: ShortPositions::default() }
     }
 
+    pub(super) fn edit_short_positions(&mut self, edit: impl FnOnce(&mut ShortPositions)) {
+        edit(&mut self.short_positions);
+        self.book.short_exposure = self.short_positions.get_exposure();
+    }
+
     /// Returns the headroom less the cash balance and the credit limit.
     #[inline]
     pub fn get_headroom_offset(&self) -> Amount {

@@ -2,16 +2,21 @@
 
 use std::sync::Arc;
 
+use hinterland_types::prefetch::prefetch_value;
 use hinterland_types::{
     Amount, Chain, ClearingResults, ClearingTerms, Cycle, Hash, Height, Name, PositionChange,
     Price, QuarterHour, Rules, Slot,
 };
 
+use super::deferred::DeferredChanges;
 use super::{BookEntry, CancellationEntry, ClearingState, ShortPositions, index_risk_prices};
 use crate::member_table::MemberTable;
 use crate::parallel::Parallelism;
 use crate::state::{AccountEntry, State, derive_salt};
 use crate::trie_draft::TrieDraft;
+
+/// The number of books whose cache misses overlap, and that a thread updates at a time.
+const BOOKS_PER_TASK: usize = 8;
 
 pub(crate) struct ClearingDraft<'a> {
     parent: &'a ClearingState,
@@ -19,6 +24,7 @@ pub(crate) struct ClearingDraft<'a> {
     pub terms: Arc<ClearingTerms>,
     /// The changed books by participant index. It is only as long as they need.
     books: Vec<Option<Box<BookEntry>>>,
+    deferred: DeferredChanges,
     pub cycles: TrieDraft<'a, Cycle>,
     pub cycle_count: u32,
     pub cancellations: TrieDraft<'a, CancellationEntry>,
@@ -37,6 +43,7 @@ impl<'a> ClearingDraft<'a> {
             parent: clearing,
             terms: clearing.terms.clone(),
             books: Vec::new(),
+            deferred: DeferredChanges::default(),
             cycles: TrieDraft::new(&clearing.cycles),
             cycle_count: clearing.cycles.entry_count() as u32,
             cancellations: TrieDraft::new(&clearing.cancellations),
@@ -105,18 +112,18 @@ impl<'a> ClearingDraft<'a> {
         participant_index: usize,
         edit: impl FnOnce(&mut ShortPositions),
     ) {
-        let entry = self.edit_book(participant_index);
-        edit(&mut entry.short_positions);
-        entry.book.short_exposure = entry.short_positions.get_exposure();
+        self.edit_book(participant_index).edit_short_positions(edit);
     }
 
-    /// Returns the participant's headroom less its cash balance and its credit limit.
+    /// Returns the participant's headroom less its cash balance and its credit limit. It is a lower bound
+    /// while the participant has deferred changes.
     #[inline]
     pub fn get_headroom_offset(&self, participant_index: usize) -> Amount {
-        match self.find_changed_book(participant_index) {
+        let Amount(offset) = match self.find_changed_book(participant_index) {
             Some(entry) => entry.get_headroom_offset(),
             None => *self.parent.headroom_offsets.get(participant_index).unwrap_or(&Amount(0)),
-        }
+        };
+        Amount(offset - self.deferred.get_max_increase(participant_index).0)
     }
 
     /// Returns `None` for a risk price of zero.
@@ -125,7 +132,8 @@ impl<'a> ClearingDraft<'a> {
         self.parent.risk_prices.get(zone_index).copied().filter(|price| price.0 != 0)
     }
 
-    /// Returns by how much `change` would raise the participant's `short_exposure`.
+    /// Returns by how much `change` would raise the `short_exposure` of a participant that has no
+    /// deferred changes.
     pub fn predict_exposure_change(
         &self,
         participant_index: usize,
@@ -142,10 +150,45 @@ impl<'a> ClearingDraft<'a> {
     #[inline]
     pub fn apply_position_change(&mut self, participant_index: usize, change: &PositionChange) {
         if let Some(price) = self.find_risk_price(change.zone_index.into()) {
-            let first_undelivered = self.first_undelivered;
+            self.deferred.push_change(participant_index, *change, price);
+        }
+    }
+
+    /// Makes the participant's `short_exposure` and headroom exact.
+    #[cold]
+    pub fn apply_deferred(&mut self, participant_index: usize) {
+        let changes = self.deferred.take_changes(participant_index);
+        if !changes.is_empty() {
+            let (prices, first_undelivered) = (&self.parent.risk_prices, self.first_undelivered);
             self.edit_short_positions(participant_index, |positions| {
-                positions.apply_change(change, price, first_undelivered);
+                positions.apply_changes(&changes, prices, first_undelivered);
             });
+        }
+    }
+
+    /// Has the effect of [`Self::apply_deferred`] on every participant.
+    pub fn apply_all_deferred(&mut self, parallelism: Parallelism) {
+        let lists = self.deferred.take_all_changes();
+        let groups = parallelism.map_chunks(&lists, BOOKS_PER_TASK, |lists| {
+            let books = Vec::from_iter(lists.iter().map(|(i, list)| (self.get_book(*i), list)));
+            books.iter().for_each(|&(entry, _)| prefetch_value(entry));
+            for depth in 0..ShortPositions::PREFETCH_DEPTH {
+                books.iter().for_each(|(e, list)| e.short_positions.prefetch_pages(list, depth));
+            }
+            Vec::from_iter(books.into_iter().map(|(entry, changes)| {
+                let mut entry = Box::new(entry.clone());
+                entry.edit_short_positions(|positions| {
+                    positions.apply_changes(
+                        changes,
+                        &self.parent.risk_prices,
+                        self.first_undelivered,
+                    )
+                });
+                entry
+            }))
+        });
+        for (entry, (index, _)) in groups.into_iter().flatten().zip(lists) {
+            *self.get_draft_slot(index) = Some(entry);
         }
     }
 
@@ -158,6 +201,7 @@ impl<'a> ClearingDraft<'a> {
         salt_seed: Hash,
         parallelism: Parallelism,
     ) -> ClearingState {
+        self.apply_all_deferred(parallelism);
         let (parent, first_undelivered) = (self.parent, self.first_undelivered);
         let mut risk_prices = parent.risk_prices.clone();
         if self.terms.risk_prices != parent.terms.risk_prices {
@@ -186,7 +230,6 @@ impl<'a> ClearingDraft<'a> {
             if old.is_none_or(|old| old.book != entry.book) {
                 entry.book.salt = derive_salt("hinterland/book-salt", salt_seed, index);
             }
-            entry.short_positions.merge_if_large(first_undelivered);
             entry
         });
         ClearingState {

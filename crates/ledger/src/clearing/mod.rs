@@ -2,6 +2,7 @@
 
 mod book;
 mod cancellations;
+mod deferred;
 mod draft;
 mod short_positions;
 mod view;
@@ -16,6 +17,7 @@ use hinterland_types::{
 
 pub(crate) use self::book::BookEntry;
 pub(crate) use self::cancellations::{CancellationEntry, get_cancellation_key};
+pub(crate) use self::deferred::get_max_increase;
 pub(crate) use self::draft::ClearingDraft;
 use self::short_positions::ShortPositions;
 use crate::member_table::MemberTable;

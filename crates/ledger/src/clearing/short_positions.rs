@@ -1,51 +1,74 @@
 //! One participant's undelivered positions in the zones that have a risk price, and their exposure.
 //!
 //! An account's positions are a trie and a list of changes, in which one lookup takes microseconds.
-//! This index answers from two hash maps. A block copies only the small one.
+//! This index has sorted arrays, of which a block copies those that it changes. See
+//! `journal/ledger/exposure.md`.
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashMapExt};
-use hinterland_types::{Amount, PositionChange, PositionRecord, Price, QuarterHour};
+use hinterland_types::prefetch::prefetch_value;
+use hinterland_types::{Amount, HourQuantities, PositionChange, Price, QuarterHour, ZoneHour};
 
 use crate::positions::Positions;
 
 /// The units of the product of a position and a price in one unit of an [`Amount`].
 const UNITS_PER_AMOUNT_UNIT: u128 = 100;
-/// `recent` is merged once it exceeds this length plus a sixteenth of that of `merged`.
-const MIN_MERGE_LENGTH: usize = 24;
+/// With eight zones, a full page takes 2.5 KB.
+const HOURS_PER_PAGE: u32 = 4;
+/// The number of a participant's changes whose pages are loaded in advance.
+const MAX_PREFETCH_COUNT: usize = 6;
 
-/// Net energy in units of 0.00001 MWh, by the key of a [`PositionRecord`].
-type NetPositions = HashMap<u64, i128>;
+/// The net positions in all zones during `HOURS_PER_PAGE` hours, ordered by key.
+type Page = Vec<(ZoneHour, HourQuantities)>;
 
 #[derive(Clone, Default)]
 pub(super) struct ShortPositions {
-    merged: Arc<NetPositions>,
-    /// Its values replace those of `merged`.
-    recent: Arc<NetPositions>,
+    /// Ordered by their numbers.
+    pages: Arc<Vec<(u32, Arc<Page>)>>,
     /// The exact sum over the undelivered short positions, in units of 0.0000001.
     exact_exposure: i128,
 }
 
-fn get_key(zone_index: u16, delivery_start: QuarterHour) -> u64 {
-    u64::from(delivery_start.0) << u16::BITS | u64::from(zone_index)
+fn get_page_number(hour: ZoneHour) -> u32 {
+    hour.get_hour() / HOURS_PER_PAGE
 }
 
 fn get_short_quantity(net_quantity: i128) -> i128 {
     -net_quantity.min(0)
 }
 
+/// Returns by how much `shares` raise the short energy of `nets`.
+#[inline(always)]
+fn compute_short_increase(nets: &HourQuantities, shares: &HourQuantities) -> i128 {
+    let get_increase = |(&net, share)| get_short_quantity(net + share) - get_short_quantity(net);
+    nets.iter().zip(shares).map(get_increase).sum()
+}
+
 fn round_exposure_up(exact_exposure: i128) -> Amount {
     Amount(exact_exposure.unsigned_abs().div_ceil(UNITS_PER_AMOUNT_UNIT) as i128)
 }
 
-/// Iterates over the keys of the undelivered quarter-hours of `change`, each with its energy.
-fn iter_shares(
-    change: &PositionChange,
-    first_undelivered: QuarterHour,
-) -> impl Iterator<Item = (u64, i128)> {
-    let undelivered = change.iter_shares().filter(move |r| r.delivery_start >= first_undelivered);
-    undelivered.map(|r| (get_key(r.zone_index, r.delivery_start), r.net_quantity_mwh.0))
+/// Returns the value of `key` in the sorted `entries`. It inserts the default if there is none.
+#[inline(always)]
+fn edit_entry<K: Ord + Copy, V: Default>(entries: &mut Vec<(K, V)>, key: K) -> &mut V {
+    let index = entries.binary_search_by_key(&key, |entry| entry.0).unwrap_or_else(|index| {
+        entries.insert(index, (key, V::default()));
+        index
+    });
+    &mut entries[index].1
+}
+
+fn find_entry<K: Ord + Copy, V>(entries: &[(K, V)], key: K) -> Option<&V> {
+    Some(&entries[entries.binary_search_by_key(&key, |entry| entry.0).ok()?].1)
+}
+
+/// Adds `shares` to the positions of `hour`, and returns the increase of the short energy.
+#[inline(always)]
+fn add_shares(pages: &mut Vec<(u32, Arc<Page>)>, hour: ZoneHour, shares: HourQuantities) -> i128 {
+    let nets = edit_entry(Arc::make_mut(edit_entry(pages, get_page_number(hour))), hour);
+    let increase = compute_short_increase(nets, &shares);
+    (0..shares.len()).for_each(|quarter| nets[quarter] += shares[quarter]);
+    increase
 }
 
 impl ShortPositions {
@@ -57,28 +80,28 @@ impl ShortPositions {
         if risk_prices.is_empty() {
             return Self::default();
         }
-        let get_price =
-            |zone_index: u16| risk_prices.get(usize::from(zone_index)).map_or(0, |p| p.0);
-        let mut merged = NetPositions::default();
+        let mut pages = Vec::new();
+        let mut exact_exposure = 0;
         for record in positions.iter_summands(first_undelivered) {
-            let PositionRecord { zone_index, delivery_start, net_quantity_mwh } = record;
-            if get_price(zone_index) != 0 {
-                *merged.entry(get_key(zone_index, delivery_start)).or_default() +=
-                    net_quantity_mwh.0;
+            let price = risk_prices.get(usize::from(record.zone_index)).map_or(0, |price| price.0);
+            if price != 0 {
+                let (hour, quarter) =
+                    ZoneHour::locate_delivery(record.zone_index, record.delivery_start);
+                let mut shares = HourQuantities::default();
+                shares[quarter] = record.net_quantity_mwh.0;
+                exact_exposure += add_shares(&mut pages, hour, shares) * i128::from(price);
             }
         }
-        let exposures = merged
-            .iter()
-            .map(|(&key, &net)| get_short_quantity(net) * i128::from(get_price(key as u16)));
-        Self { exact_exposure: exposures.sum(), merged: merged.into(), recent: Arc::default() }
+        Self { pages: pages.into(), exact_exposure }
     }
 
     pub fn get_exposure(&self) -> Amount {
         round_exposure_up(self.exact_exposure)
     }
 
-    fn get_net_quantity(&self, key: u64) -> i128 {
-        self.recent.get(&key).or_else(|| self.merged.get(&key)).copied().unwrap_or(0)
+    fn get_net_quantities(&self, hour: ZoneHour) -> HourQuantities {
+        let page = find_entry(&self.pages, get_page_number(hour));
+        page.and_then(|page| find_entry(page, hour)).copied().unwrap_or_default()
     }
 
     /// Returns the exposure that `change` would lead to.
@@ -88,45 +111,52 @@ impl ShortPositions {
         risk_price: Price,
         first_undelivered: QuarterHour,
     ) -> Amount {
-        let increases = iter_shares(change, first_undelivered).map(|(key, share)| {
-            let net = self.get_net_quantity(key);
-            get_short_quantity(net + share) - get_short_quantity(net)
-        });
+        let increases = (change.iter_hours(first_undelivered))
+            .map(|(hour, shares)| compute_short_increase(&self.get_net_quantities(hour), &shares));
         round_exposure_up(self.exact_exposure + increases.sum::<i128>() * i128::from(risk_price.0))
     }
 
-    #[inline]
-    pub fn apply_change(
+    /// The number of dependent cache misses that [`Self::apply_changes`] takes.
+    pub const PREFETCH_DEPTH: usize = 4;
+
+    /// Loads what `changes` read into the processor's cache, `depth` pointers away.
+    pub fn prefetch_pages(&self, changes: &[PositionChange], depth: usize) {
+        let pages = changes.iter().take(MAX_PREFETCH_COUNT).filter_map(|change| {
+            let (hour, _) = ZoneHour::locate_delivery(change.zone_index, change.delivery_start);
+            find_entry(&self.pages, get_page_number(hour))
+        });
+        match depth {
+            0 => prefetch_value(&*self.pages),
+            1 => prefetch_value(&self.pages[..]),
+            2 => pages.for_each(|page| prefetch_value(&**page)),
+            _ => pages.for_each(|page| prefetch_value(&page[..])),
+        }
+    }
+
+    /// Each of `changes` is in a zone that has one of `risk_prices`. It also drops the delivered pages.
+    pub fn apply_changes(
         &mut self,
-        change: &PositionChange,
-        risk_price: Price,
+        changes: &[PositionChange],
+        risk_prices: &[Price],
         first_undelivered: QuarterHour,
     ) {
-        let recent = Arc::make_mut(&mut self.recent);
-        let mut increase = 0;
-        for (key, share) in iter_shares(change, first_undelivered) {
-            let net = recent.entry(key).or_insert_with(|| *self.merged.get(&key).unwrap_or(&0));
-            increase += get_short_quantity(*net + share) - get_short_quantity(*net);
-            *net += share;
+        let pages = Arc::make_mut(&mut self.pages);
+        let first_number = get_page_number(ZoneHour::locate_delivery(0, first_undelivered).0);
+        pages.drain(..pages.partition_point(|&(number, _)| number < first_number));
+        for change in changes {
+            let price = i128::from(risk_prices[usize::from(change.zone_index)].0);
+            for (hour, shares) in change.iter_hours(first_undelivered) {
+                self.exact_exposure += add_shares(pages, hour, shares) * price;
+            }
         }
-        self.exact_exposure += increase * i128::from(risk_price.0);
     }
 
     /// Removes the exposure of the quarter-hour `delivered`, which has just ended.
     pub fn release_delivery(&mut self, delivered: QuarterHour, risk_prices: &[Price]) {
         for (price, zone_index) in risk_prices.iter().zip(0..) {
-            let net = self.get_net_quantity(get_key(zone_index, delivered));
+            let (hour, quarter) = ZoneHour::locate_delivery(zone_index, delivered);
+            let net = self.get_net_quantities(hour)[quarter];
             self.exact_exposure -= get_short_quantity(net) * i128::from(price.0);
-        }
-    }
-
-    /// Bounds what the next block copies, and drops delivered and empty positions.
-    pub fn merge_if_large(&mut self, first_undelivered: QuarterHour) {
-        if self.recent.len() > MIN_MERGE_LENGTH + self.merged.len() / 16 {
-            let merged = Arc::make_mut(&mut self.merged);
-            let empty = NetPositions::with_capacity(MIN_MERGE_LENGTH);
-            merged.extend(std::mem::replace(&mut self.recent, empty.into()).iter());
-            merged.retain(|&key, &mut net| net != 0 && key >= get_key(0, first_undelivered));
         }
     }
 }

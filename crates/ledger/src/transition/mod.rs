@@ -157,7 +157,8 @@ impl<'a> Transition<'a> {
         transition
     }
 
-    /// Returns how far the participant's exposure may still rise.
+    /// Returns how far the participant's exposure may still rise. During the confirmations it is a lower
+    /// bound, until [`ClearingDraft::apply_deferred`].
     #[inline]
     pub fn get_headroom(&self, participant_index: usize) -> Amount {
         let offset = self.clearing.get_headroom_offset(participant_index);
