@@ -1,7 +1,9 @@
 //! Digests.
 
+use std::io;
+
 use borsh::BorshSerialize;
-use hinterland_encoding::{define_byte_string, encode};
+use hinterland_encoding::define_byte_string;
 use sha2::{Digest, Sha256};
 
 define_byte_string!(
@@ -23,6 +25,22 @@ impl Hash {
 
     /// Returns the SHA-256 digest of the encoding of `(domain, value)`.
     pub fn of_value(domain: &str, value: &impl BorshSerialize) -> Self {
-        Self::of_bytes(&encode(&(domain, value)))
+        let mut writer = HashWriter(Sha256::new());
+        (domain, value).serialize(&mut writer).expect("hashing cannot fail");
+        Self(writer.0.finalize().into())
+    }
+}
+
+struct HashWriter(Sha256);
+
+impl io::Write for HashWriter {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -1,8 +1,7 @@
 //! The final results under the identities of one block.
 
-use std::hint::black_box;
-
 use foldhash::HashSet;
+use hinterland_types::prefetch::prefetch_value;
 use hinterland_types::{IdentityDigest, IndexEntry};
 
 use crate::request::RequestGroup;
@@ -41,8 +40,7 @@ impl BlockEntries {
             self.latest[identity_index] = Some(EntryIndex::Inherited(self.inherited.len() as u32));
             self.inherited.push(entry);
         }
-        let has_entry = |&&index: &&u32| self.latest[index as usize].is_some();
-        black_box(group.identity_indexes.iter().filter(has_entry).count());
+        group.identity_indexes.iter().for_each(|&i| prefetch_value(&self.latest[i as usize]));
     }
 
     /// Returns the latest final result of the identity, in this block or in an ancestor.

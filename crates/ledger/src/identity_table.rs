@@ -1,10 +1,10 @@
 //! A list whose items can be found by identity.
 
 use std::hash::BuildHasher;
-use std::hint::black_box;
 
 use foldhash::fast::RandomState;
 use hinterland_types::IdentityDigest;
+use hinterland_types::prefetch::prefetch_value;
 
 const EMPTY_BUCKET: u32 = 0;
 
@@ -56,29 +56,29 @@ impl<T: Identified> IdentityTable<T> {
 
     /// Returns those of `identities` that have an item, each as its index and that of the item.
     pub fn find_matches(&self, identities: &[IdentityDigest]) -> Vec<(usize, usize)> {
-        self.prefetch_buckets(identities);
-        let mut matches = Vec::new();
-        for (index, &identity) in identities.iter().enumerate() {
-            self.probe_buckets(self.hash_identity(identity), |item_index| {
+        let mut matches = Vec::with_capacity(identities.len());
+        for (index, hash) in self.prefetch_buckets(identities).into_iter().enumerate() {
+            self.probe_buckets(hash, |item_index| {
+                prefetch_value(&self.items[item_index]);
                 matches.push((index, item_index));
                 false
             });
         }
-        // Equal tags nearly always mean equal identities, so the cache misses of this loop overlap.
+        // Equal tags nearly always mean equal identities.
         matches
             .retain(|&(index, item_index)| self.items[item_index].identity() == identities[index]);
         matches
     }
 
     pub fn push_item(&mut self, item: T) {
-        self.push_at_bucket(self.find_bucket(item.identity()).0, item);
+        let hash = self.hash_identity(item.identity());
+        self.push_at_bucket(self.probe_buckets(hash, |_| false).0, hash.1, item);
     }
 
-    /// Loads the buckets into the processor's cache. This loop has no branch on loaded data, so its
-    /// cache misses overlap.
-    fn prefetch_buckets(&self, identities: &[IdentityDigest]) {
-        let get_bucket = |&identity| self.buckets[self.hash_identity(identity).0];
-        black_box(identities.iter().map(get_bucket).fold(0, u32::wrapping_add));
+    /// Returns the hashes of `identities`, and starts to load their buckets into the processor's cache.
+    fn prefetch_buckets(&self, identities: &[IdentityDigest]) -> Vec<(usize, u32)> {
+        let hashes = identities.iter().map(|&identity| self.hash_identity(identity));
+        hashes.inspect(|&(bucket_index, _)| prefetch_value(&self.buckets[bucket_index])).collect()
     }
 
     /// Returns the index of the first bucket to probe, and the tag.
@@ -87,13 +87,6 @@ impl<T: Identified> IdentityTable<T> {
         let hash = self.hasher.hash_one(identity);
         let mask = self.buckets.len() - 1;
         (hash as usize & mask, (hash >> u32::BITS) as u32 & !(mask as u32))
-    }
-
-    /// Returns the index of the bucket for `identity`, and that of the item which it holds.
-    #[inline]
-    fn find_bucket(&self, identity: IdentityDigest) -> (usize, Option<usize>) {
-        let is_match = |item_index: usize| self.items[item_index].identity() == identity;
-        self.probe_buckets(self.hash_identity(identity), is_match)
     }
 
     /// Passes the index of each item with `tag` to `is_match`, from `bucket_index` up to a match or
@@ -118,9 +111,8 @@ impl<T: Identified> IdentityTable<T> {
 
     /// Returns the index of `item`.
     #[inline]
-    fn push_at_bucket(&mut self, bucket_index: usize, item: T) -> usize {
+    fn push_at_bucket(&mut self, bucket_index: usize, tag: u32, item: T) -> usize {
         let item_index = self.items.len();
-        let tag = self.hash_identity(item.identity()).1;
         assert!(item_index < self.buckets.len() / 2, "the table is at most half full");
         self.buckets[bucket_index] = tag | (item_index as u32 + 1);
         self.items.push(item);
@@ -131,11 +123,18 @@ impl<T: Identified> IdentityTable<T> {
 impl IdentityTable<IdentityDigest> {
     /// Appends those of `identities` that are new, and returns the index of each.
     pub fn intern_identities(&mut self, identities: &[IdentityDigest]) -> Vec<u32> {
-        self.prefetch_buckets(identities);
-        let intern_identity = |&identity| {
-            let (bucket_index, item_index) = self.find_bucket(identity);
-            item_index.unwrap_or_else(|| self.push_at_bucket(bucket_index, identity)) as u32
+        let hashes = self.prefetch_buckets(identities);
+        // Without a branch. An empty bucket or another tag gives an index beyond the items.
+        let last_index = self.items.len().saturating_sub(1);
+        for &(bucket_index, tag) in &hashes {
+            let item_index = ((self.buckets[bucket_index] ^ tag) as usize).wrapping_sub(1);
+            self.items.get(item_index.min(last_index)).inspect(|item| prefetch_value(*item));
+        }
+        let intern_identity = |(&identity, hash): (_, (usize, u32))| {
+            let (bucket_index, item_index) =
+                self.probe_buckets(hash, |item_index| self.items[item_index] == identity);
+            item_index.unwrap_or_else(|| self.push_at_bucket(bucket_index, hash.1, identity)) as u32
         };
-        identities.iter().map(intern_identity).collect()
+        identities.iter().zip(hashes).map(intern_identity).collect()
     }
 }

@@ -5,11 +5,11 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::hint::black_box;
 use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
+use hinterland_types::prefetch::prefetch_value;
 use hinterland_types::{
     Batch, BatchError, Chain, Hash, IdentityDigest, IndexEntry, ResolvedTrades, TradeIndexes,
     TradeRef,
@@ -166,18 +166,13 @@ impl<'a> RequestGroup<'a> {
         self.segments.iter().map(|(resolved, _)| resolved.trades.get_signer_index())
     }
 
-    /// Loads the first and the last confirmation of each batch into the processor's cache. Small batches
-    /// are too short for its own prefetcher.
+    /// Loads the first confirmations of each batch into the processor's cache. Small batches are too short
+    /// for its own prefetcher.
     pub fn prefetch_requests(&self) {
         for (ResolvedBatch { batch, trades }, range) in &self.segments {
-            for index in [range.start, range.end.saturating_sub(1)].into_iter().take(range.len()) {
-                let digest = &batch.get_digests().trades[index];
-                black_box((
-                    batch.get_trade(index).duration_min,
-                    digest.0[0],
-                    trades.get_indexes(index).zone,
-                ));
-            }
+            prefetch_value(&batch.get_digests().trades[range.clone()]);
+            batch.prefetch_trades(range.clone());
+            trades.prefetch_indexes(range.clone());
         }
     }
 

@@ -123,7 +123,7 @@ fn append_matched_results(
         results.push(ProvenResult { leaf_index, salt, submitter, outcome, trade });
     }
     let leaf_indexes = matched_results.iter().map(|matched| matched.leaf_index);
-    leaves.extend(leaf_indexes.zip(hash_result_leaves(contents.into_iter())));
+    leaves.extend(leaf_indexes.zip(hash_result_leaves(contents.into_iter()).flatten()));
     Ok(())
 }
 
@@ -154,7 +154,9 @@ impl BatchResults {
             .clone()
             .map(|(salt, (index, outcome))| (salt, (&trade_digests[index], outcome, submitter)));
         let mut leaf_index = self.first_leaf_index;
-        for ((salt, (index, outcome)), digest) in entries.zip(hash_result_leaves(contents)) {
+        for ((salt, (index, outcome)), digest) in
+            entries.zip(hash_result_leaves(contents).flatten())
+        {
             let trade = batch.get_trade(index).to_trade();
             results.push(ProvenResult { leaf_index, salt, submitter, outcome, trade });
             leaves.push((leaf_index, digest));

@@ -14,7 +14,7 @@ use crate::{Hash, ProofError, append_encoding};
 /// Every byte of the key of an inner node. It is no [`LeafKind`].
 const NODE_KEY_BYTE: u8 = 0;
 /// The number of leaves that [`compute_root`] holds at a time. It is a power of two.
-const SUBTREE_LEAF_COUNT: usize = 1024;
+pub(crate) const SUBTREE_LEAF_COUNT: usize = 1024;
 
 /// The byte that separates leaves from inner nodes and from each other.
 #[derive(Debug, Clone, Copy)]

@@ -3,6 +3,7 @@
 //! A block's batches have arrived long before it executes, and most are too short for the processor's own
 //! prefetcher. Each of their allocations would cost a cache miss.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::Batch;
@@ -18,8 +19,10 @@ const BATCH_DISTANCE: usize = 2;
 pub fn prefetch_value<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     let length = size_of_val(value).min(MAX_PREFETCH_BYTES);
-    for offset in (0..length).step_by(CACHE_LINE_BYTES).chain(length.checked_sub(1)) {
-        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+    let prefetch_byte = |offset| branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+    (0..length.div_ceil(CACHE_LINE_BYTES)).for_each(|line| prefetch_byte(line * CACHE_LINE_BYTES));
+    if length > align_of_val(value) {
+        prefetch_byte(length - 1);
     }
 }
 
@@ -34,4 +37,12 @@ pub fn iter_prefetched(
         batches.get(index + BATCH_DISTANCE).inspect(|later| prefetch_parts(later));
         batch
     })
+}
+
+impl Batch {
+    /// Starts to load the numbers of the trades at `trade_indexes`, without their ids and names.
+    #[inline]
+    pub fn prefetch_trades(&self, trade_indexes: Range<usize>) {
+        prefetch_value(&self.packed_trades().records[trade_indexes]);
+    }
 }

@@ -1,7 +1,9 @@
 //! The names of a batch as indexes in a directory. Verification computes them on the batch's arrival.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
+use crate::prefetch::prefetch_value;
 use crate::{Batch, Hash, MAX_PARTICIPANT_COUNT, MAX_ZONE_COUNT, Name, TradeIndexes};
 
 /// The index of a name that a directory lacks.
@@ -31,6 +33,11 @@ impl ResolvedTrades {
     #[inline]
     pub fn get_signer_index(&self) -> usize {
         self.signer_index.into()
+    }
+
+    #[inline]
+    pub fn prefetch_indexes(&self, trade_indexes: Range<usize>) {
+        prefetch_value(&self.name_indexes[trade_indexes]);
     }
 
     #[inline(always)]

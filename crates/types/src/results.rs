@@ -1,5 +1,6 @@
 //! The results of a block, and the leaves that commit to them.
 
+use std::borrow::Borrow;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +12,7 @@ use crate::extension::{flag_count, read_extension, write_extension};
 use crate::merkle::{LeafHasher, LeafKind};
 use crate::{
     BatchId, ClearingEntry, ClearingResults, Hash, Height, MAX_BLOCK_CONFIRMATIONS, Name, Salt,
-    Trade, TradeDigests, TradeRef, Transaction, TransactionOutcome,
+    Trade, TradeDigests, TradeRef, Transaction, TransactionOutcome, append_encoding,
 };
 
 /// The leaf that holds a final result.
@@ -147,10 +148,9 @@ impl BorshSerialize for BlockResults {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { salt_seed, expired, outcomes, transaction_outcomes, clearing, .. } = self;
         let count = flag_count(self.participant_count, clearing);
-        borsh::to_writer(
-            &mut *writer,
-            &(salt_seed, expired, outcomes, count, transaction_outcomes),
-        )?;
+        borsh::to_writer(&mut *writer, &(salt_seed, expired))?;
+        writer.write_all(&encode_outcomes(outcomes))?;
+        borsh::to_writer(&mut *writer, &(count, transaction_outcomes))?;
         write_extension(clearing, writer)
     }
 }
@@ -211,19 +211,43 @@ pub fn hash_results<'a>(results: impl Iterator<Item = (Salt, ResultRef<'a>)> + C
     let digests = TradeDigests::new(results.clone().map(|(_, result)| result.trade)).trades;
     let leaves =
         results.zip(&digests).map(|((salt, r), digest)| (salt, (digest, r.outcome, r.submitter)));
-    hash_result_leaves(leaves).collect()
+    hash_result_leaves(leaves).flatten().collect()
 }
 
-/// Hashes results, each of which is a salt with the digest of a trade, an outcome and a submitter.
+/// Hashes results, each of which is a salt with the digest of a trade, an outcome and a submitter. Each
+/// item has the digests of one group.
 pub(crate) fn hash_result_leaves<'a>(
-    leaves: impl Iterator<Item = (Salt, (&'a Hash, Outcome, Name))>,
-) -> impl Iterator<Item = Hash> {
-    let groups = hash_values(LeafKind::TradeResult, leaves, |writer, (salt, result)| {
+    leaves: impl Iterator<
+        Item = (impl Borrow<Salt>, (&'a Hash, impl Borrow<Outcome>, impl Borrow<Name>)),
+    >,
+) -> impl Iterator<Item = Vec<Hash>> {
+    hash_values(LeafKind::TradeResult, leaves, |writer, (salt, result)| {
         let (trade_digest, outcome, submitter) = result;
-        writer.write_value(&(salt, trade_digest, outcome));
-        writer.write_name(&submitter);
-    });
-    groups.flatten()
+        writer.write_value(&(salt.borrow(), trade_digest));
+        writer.write_value(&CommonOutcome(outcome.borrow()));
+        writer.write_name(submitter.borrow());
+    })
+}
+
+/// Has the encoding of its outcome, with a shorter path for the two that make up nearly all.
+struct CommonOutcome<'a>(&'a Outcome);
+
+impl BorshSerialize for CommonOutcome<'_> {
+    #[inline(always)]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.0 {
+            Outcome::Pending | Outcome::Settled => writer.write_all(&[self.0.has_leaf().into()]),
+            outcome => BorshSerialize::serialize(outcome, writer),
+        }
+    }
+}
+
+/// Has the result of [`crate::encode`].
+pub(crate) fn encode_outcomes(outcomes: &[Outcome]) -> Vec<u8> {
+    let mut output = Vec::with_capacity(size_of::<u32>() + outcomes.len());
+    append_encoding(&mut output, &(outcomes.len() as u32));
+    outcomes.iter().for_each(|outcome| append_encoding(&mut output, &CommonOutcome(outcome)));
+    output
 }
 
 impl Confirmation {

@@ -1,9 +1,9 @@
 //! The changes that one block makes to the pending confirmations.
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use hinterland_types::merkle::LeafHasher;
+use hinterland_types::prefetch::prefetch_value;
 use hinterland_types::{Batch, Hash, Height, IdentityDigest, QuarterHour, Slot};
 
 use super::group::{BatchOrigin, PendingGroup, TradeSet};
@@ -88,11 +88,12 @@ impl<'a> PendingDraft<'a> {
             matches[match_count] = index.unwrap_or(PendingIndex::Added(0));
             match_count += usize::from(index.is_some());
         }
-        let read_fields = |&index| {
-            let PendingRef { submitter, trade_digest, .. } = self.get_confirmation(index);
-            submitter as u8 ^ trade_digest.0[0]
-        };
-        black_box(matches[..match_count].iter().map(read_fields).fold(0, u8::wrapping_add));
+        for &index in &matches[..match_count] {
+            match index {
+                PendingIndex::Inherited(index) => prefetch_value(self.levels.get_record(index)),
+                PendingIndex::Added(index) => prefetch_value(&self.added[index as usize]),
+            }
+        }
     }
 
     #[inline(always)]

@@ -36,7 +36,16 @@ impl Transition<'_> {
             transaction_outcomes: self.results.transaction_outcomes,
             clearing: std::mem::take(&mut clearing.results),
         });
-        let create_tree = || ResultTree::new(&parent.directory, batches, results);
+        let create_tree = || {
+            ResultTree::from_subtrees(
+                &parent.directory,
+                batches,
+                results,
+                |indexes, hash_subtree| {
+                    parallelism.map_chunks(indexes, 1, |indexes| hash_subtree(indexes[0]))
+                },
+            )
+        };
         let commit_members = || {
             let settlements = &self.settlements.group_by_party(directory.participants.len());
             let commit_accounts = || {

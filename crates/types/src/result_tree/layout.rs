@@ -22,13 +22,8 @@ impl BlockResults {
         get_first_result_index(self.participant_count as usize, self.transaction_outcomes.len())
     }
 
-    /// Iterates over the results whose trades are in the write set and in no batch: the expired ones,
-    /// and then the booked ones.
-    pub(super) fn iter_stored_results(&self) -> impl Iterator<Item = ResultRef<'_>> + Clone {
-        let count = self.expired.len() + self.clearing.booked_trades.len();
-        (0..count).map(|index| self.get_stored_result(index))
-    }
-
+    /// Indexes the results whose trades are in the write set and in no batch: the expired ones, and then
+    /// the booked ones.
     pub(super) fn get_stored_result(&self, index: usize) -> ResultRef<'_> {
         match index.checked_sub(self.expired.len()) {
             None => self.expired[index].to_result(Outcome::Expired),

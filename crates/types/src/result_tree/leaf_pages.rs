@@ -3,7 +3,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{ResultTree, SaltStream};
+use super::ResultTree;
+use super::leaves::SaltStream;
 use crate::merkle::{LeafHasher, MerkleTree};
 use crate::{
     Directory, FinalityProof, Hash, LeafResult, ParticipantSummary, ProofError, ProvenResult,
@@ -54,7 +55,7 @@ impl PagedTree {
         let upper_tree = MerkleTree::new(self.page_roots.clone());
         let expected = finality_proof.header().results_root;
         ProofError::check_root("results_root", upper_tree.root(), expected)?;
-        let mut salts = SaltStream::new(self.salt_seed, &self.encoded_outcomes);
+        let salts = SaltStream::new(self.salt_seed, &self.encoded_outcomes);
         let indexes = summary.iter().map(|&(leaf_index, _)| leaf_index);
         let indexes = Vec::from_iter(indexes.chain(results.iter().map(|r| r.leaf_index)));
         let mut levels = vec![Vec::new(); PAGE_DEPTH];
@@ -63,7 +64,7 @@ impl PagedTree {
             let page_index = indexes[0] >> PAGE_DEPTH;
             let first_leaf_index = page_index << PAGE_DEPTH;
             let page = read_page(page_index as usize)?;
-            let tree = page.create_tree(directory, &mut salts, first_leaf_index);
+            let tree = page.create_tree(directory, &salts, first_leaf_index);
             let expected = self.page_roots.get(page_index as usize).copied().unwrap_or(Hash::ZERO);
             ProofError::check_root("the root of a page", tree.root(), expected)?;
             let offsets = indexes.iter().map(|index| index - first_leaf_index).collect();
@@ -99,7 +100,7 @@ impl LeafPage {
     fn create_tree(
         self,
         directory: &Directory,
-        salts: &mut SaltStream,
+        salts: &SaltStream,
         first_leaf_index: u32,
     ) -> MerkleTree {
         let mut hasher = LeafHasher::default();

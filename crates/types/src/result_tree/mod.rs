@@ -5,27 +5,27 @@
 
 mod layout;
 mod leaf_pages;
+mod leaves;
 mod member_results;
 mod proofs;
 
-use std::iter;
 use std::sync::{Arc, OnceLock};
 
 pub use self::layout::get_first_result_index;
 pub use self::leaf_pages::{LeafPage, PagedTree};
+use self::leaves::Leaves;
 use self::member_results::ConfirmationIndex;
 pub use self::member_results::{LeafResult, MemberResults};
 use self::proofs::ProofData;
-use crate::merkle::{LeafHasher, compute_root};
-use crate::results::{flag_recipients, hash_result_leaves};
-use crate::transaction_receipt::hash_transaction_leaf;
+use crate::merkle::{MerkleTree, SUBTREE_LEAF_COUNT};
+use crate::results::flag_recipients;
 use crate::{
     Batch, BlockResults, Directory, FinalizedBlock, Hash, Name, ParticipantSummary, ProofError,
-    ResultRef, Salt, TradeDigests, TradeIndexes, TransactionOutcome, iter_transactions,
+    ResultRef, TradeIndexes, TransactionOutcome, iter_transactions,
 };
 
-/// The number of salts that BLAKE3 derives at a time with SIMD.
-const SALT_GROUP_SIZE: usize = 64;
+/// Returns the root of the subtree that starts at a leaf index.
+pub type SubtreeHasher<'a> = dyn Fn(u32) -> Hash + Sync + 'a;
 
 /// The Merkle tree of a block's results, which proves any subset of them.
 #[derive(Debug)]
@@ -46,6 +46,19 @@ pub struct ResultTree {
 impl ResultTree {
     /// `directory` is that of the block's parent or of any descendant of it.
     pub fn new(directory: &Directory, batches: &[Arc<Batch>], results: Arc<BlockResults>) -> Self {
+        Self::from_subtrees(directory, batches, results, |first_indexes, hash_subtree| {
+            first_indexes.iter().copied().map(hash_subtree).collect()
+        })
+    }
+
+    /// Like [`Self::new`]. `map_subtrees` applies its second argument to each item of its first, on any
+    /// threads.
+    pub fn from_subtrees(
+        directory: &Directory,
+        batches: &[Arc<Batch>],
+        results: Arc<BlockResults>,
+        map_subtrees: impl FnOnce(&[u32], &SubtreeHasher) -> Vec<Hash>,
+    ) -> Self {
         let mut result_counts = vec![0; results.participant_count as usize];
         let find_index = |name| directory.find_participant_index(name);
         let leaf_count = visit_recipients(
@@ -58,7 +71,13 @@ impl ResultTree {
             },
         );
         let summaries = create_summaries(directory, batches, &results, &result_counts);
-        let root = consume_leaves(batches, &results, &summaries, |leaves| compute_root(leaves));
+        let leaves = Leaves::new(batches, &results, &summaries);
+        let first_indexes = Vec::from_iter((0..leaf_count).step_by(SUBTREE_LEAF_COUNT));
+        let subtree_roots = map_subtrees(&first_indexes, &|first_index| {
+            let end = leaf_count.min(first_index + SUBTREE_LEAF_COUNT as u32);
+            MerkleTree::new(leaves.list_digests(first_index..end)).root()
+        });
+        let root = MerkleTree::new(subtree_roots).root();
         Self {
             batches: batches.to_vec(),
             results,
@@ -107,66 +126,6 @@ impl ResultTree {
     pub fn results(&self) -> &Arc<BlockResults> {
         &self.results
     }
-}
-
-/// The salts absorb the outcomes, so that the root also commits to the indexes of the `Pending`
-/// ones, which have no leaf.
-struct SaltStream(blake3::OutputReader);
-
-impl SaltStream {
-    fn new(salt_seed: Hash, encoded_outcomes: &[u8]) -> Self {
-        Self(blake3::Hasher::new_keyed(&salt_seed.0).update(encoded_outcomes).finalize_xof())
-    }
-
-    fn get_salt(&mut self, leaf_index: u32) -> Salt {
-        let mut salt = Salt([0; 16]);
-        self.0.set_position(u64::from(leaf_index) * salt.0.len() as u64);
-        self.0.fill(&mut salt.0);
-        salt
-    }
-}
-
-fn iter_salts(results: &BlockResults) -> impl Iterator<Item = Salt> {
-    let SaltStream(mut stream) =
-        SaltStream::new(results.salt_seed, &crate::encode(&results.outcomes));
-    let derive_group = move || {
-        let mut salts = [[0; 16]; SALT_GROUP_SIZE];
-        stream.fill(salts.as_flattened_mut());
-        salts
-    };
-    iter::repeat_with(derive_group).flatten().map(Salt)
-}
-
-/// Calls `consume` with the digests of all leaves, in order.
-fn consume_leaves<T>(
-    batches: &[Arc<Batch>],
-    results: &BlockResults,
-    summaries: &[ParticipantSummary],
-    consume: impl FnOnce(&mut dyn Iterator<Item = Hash>) -> T,
-) -> T {
-    let mut hasher = LeafHasher::default();
-    let mut salts = iter_salts(results);
-    let summaries = summaries.iter().zip(&mut salts);
-    let mut leaves: Vec<_> = summaries.map(|(s, salt)| s.hash_leaf(&mut hasher, salt)).collect();
-    let transactions = results.iter_transaction_leaves(batches);
-    for ((transaction, outcome, details), salt) in transactions.zip(&mut salts) {
-        leaves.push(hash_transaction_leaf(
-            salt,
-            transaction.compute_id(),
-            outcome,
-            details.as_ref(),
-        ));
-    }
-    let stored_digests = TradeDigests::new(results.iter_stored_results().map(|r| r.trade)).trades;
-    let contents = results.map_result_leaves(
-        batches,
-        |index, result| (&stored_digests[index], result.outcome, result.submitter),
-        |_, batch| {
-            let digests = batch.get_digests().trades.as_slice();
-            move |index, outcome| (&digests[index], outcome, batch.signer())
-        },
-    );
-    consume(&mut leaves.into_iter().chain(hash_result_leaves(salts.zip(contents))))
 }
 
 /// For the submitter and the parties of each result, calls `visit` with that participant's item of

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use super::{ResultTree, consume_leaves, iter_salts, visit_recipients};
+use super::{Leaves, ResultTree, visit_recipients};
 use crate::merkle::MerkleTree;
 use crate::{
     Batch, BatchResults, BlockResults, CompactResults, FinalityProof, Hash, MatchedResult, Name,
@@ -65,13 +65,14 @@ impl ResultTree {
     }
 
     fn get_proof_data(&self) -> &ProofData {
-        self.proof_data.get_or_init(|| ProofData {
-            sources: list_sources(&self.batches, &self.results),
-            salts: iter_salts(&self.results).take(self.leaf_count as usize).collect(),
-            tree: consume_leaves(&self.batches, &self.results, &self.summaries, |leaves| {
-                MerkleTree::new(leaves.collect())
-            }),
-            batch_locations: self.locate_batches(),
+        self.proof_data.get_or_init(|| {
+            let leaves = Leaves::new(&self.batches, &self.results, &self.summaries);
+            ProofData {
+                sources: list_sources(&self.batches, &self.results),
+                salts: leaves.salts.list_salts(0..self.leaf_count),
+                tree: MerkleTree::new(leaves.list_digests(0..self.leaf_count)),
+                batch_locations: self.locate_batches(),
+            }
         })
     }
 
