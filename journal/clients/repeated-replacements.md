@@ -65,3 +65,6 @@ A tester (a model) settled the wrong price in four ways within ten minutes, each
 
 The order is as exact as each process's estimate of the chain's time, which lags by up to a block and the time to finality, or by 2.5 s at the start of a stall. Two first attempts that are both in flight have no order either:
 neither command has an answer then, and a first `replace` wins whichever executes first. Where we had a choice, an error makes a correction `superseded`, which its sender sees, and does not overwrite terms silently.
+
+A restore is the exception to the rule that an old file cannot undo a correction, because it abandons the tombstones too. The same tester followed the members' guide and settled a withdrawn trade.
+The guide now corrects the files first. The gateway repeats a withdrawal that it has only observed, since it would otherwise confirm those terms again without any action of the member.

@@ -1,7 +1,8 @@
 //! Submits trades again after `quota_exceeded`, when they can execute.
 //!
 //! A refused submission is retried when the other party has confirmed its terms, since a match needs
-//! no quota, or when another submission has a final result. Its refusal is reported once nothing of
+//! no quota, or when another submission has a final result. Probes find quota that has another
+//! source, such as a higher limit. Its refusal is reported once nothing of
 //! this client can release quota, or no retry has succeeded within the timeout.
 
 use std::collections::BTreeMap;
@@ -18,6 +19,10 @@ use crate::submission::{EntryKey, UpdateSink};
 const RETRIES_PER_RELEASE: usize = 2;
 /// The time without progress before the first read of the open items. It doubles with each read.
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(2);
+/// The time without progress after which one submission is retried as a probe.
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// A probe that meets no refusal is followed at once by one that is this much larger.
+const PROBE_GROWTH_FACTOR: usize = 4;
 
 /// Durations count one block interval per block, so that a stall ends no retry.
 pub(super) struct QuotaRetries {
@@ -37,6 +42,10 @@ pub(super) struct QuotaRetries {
     /// The `time_without_progress` at the start of the latest read of the open items.
     checked_at: Duration,
     is_checking: bool,
+    /// The `time_without_progress` at the latest probe.
+    probed_at: Duration,
+    /// The size of the probe that is on its way, or 0 after a refusal.
+    probe_size: usize,
 }
 
 impl QuotaRetries {
@@ -51,6 +60,8 @@ impl QuotaRetries {
             time_without_progress: Duration::ZERO,
             checked_at: Duration::ZERO,
             is_checking: false,
+            probed_at: Duration::ZERO,
+            probe_size: 0,
         }
     }
 
@@ -60,6 +71,21 @@ impl QuotaRetries {
 
     fn record_progress(&mut self) {
         (self.time_without_progress, self.checked_at) = (Duration::ZERO, Duration::ZERO);
+        self.probed_at = Duration::ZERO;
+    }
+
+    /// Returns the number of submissions to retry now although no quota is known to be free.
+    fn start_probe(&mut self) -> usize {
+        if !self.retried.is_empty() {
+            return 0;
+        }
+        let is_due = self.time_without_progress >= self.probed_at + PROBE_INTERVAL;
+        if is_due {
+            self.probed_at = self.time_without_progress;
+        }
+        let size = (PROBE_GROWTH_FACTOR * self.probe_size).max(is_due.into());
+        self.probe_size = size.min(self.waiting.len());
+        self.probe_size
     }
 }
 
@@ -139,7 +165,11 @@ impl<R> Tracker<R> {
         self.measure_progress();
         let is_overdue = self.quota.time_without_progress >= self.quota.timeout;
         // The last read of the open items decides about all waiting submissions.
-        let retry_count = if is_overdue { 0 } else { RETRIES_PER_RELEASE * final_count };
+        let retry_count = if is_overdue {
+            0
+        } else {
+            self.quota.start_probe().max(RETRIES_PER_RELEASE * final_count)
+        };
         let oldest = Vec::from_iter(self.quota.waiting.values().take(retry_count).map(|w| w.0));
         oldest.into_iter().for_each(|key| self.retry_entry(key));
         if self.quota.waiting.len() == self.entries.len() {
@@ -163,6 +193,9 @@ impl<R> Tracker<R> {
             }
             false
         });
+        if has_refusal {
+            self.quota.probe_size = 0;
+        }
         if has_success {
             self.quota.record_progress();
         } else if has_refusal || self.quota.retried.is_empty() {

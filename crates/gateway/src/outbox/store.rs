@@ -172,6 +172,18 @@ impl Store {
     /// except that of a trade's last withdrawal, whose terms may be pending again.
     pub fn reopen_submissions(&mut self, height: Height) -> Result<usize> {
         let transaction = self.0.transaction()?;
+        // Terms that another process had withdrawn get a withdrawal, so that they are not confirmed again.
+        transaction.execute(
+            "INSERT INTO submissions (identity_hash, trade, intent, allow_id_reuse, \
+             accepted_at_ms, first_expiry, status) \
+             SELECT identity_hash, trade, 'withdraw', 0, ?2, max(first_expiry), 'accepted' \
+             FROM submissions WHERE status = 'withdrawn' AND intent <> 'withdraw' AND height > ?1 \
+             AND NOT EXISTS (SELECT * FROM submissions AS later \
+             WHERE later.identity_hash = submissions.identity_hash AND later.id > submissions.id \
+             AND (later.intent = 'withdraw' OR later.height > submissions.height \
+             OR later.status = 'pending')) GROUP BY trade",
+            [height.0 as i64, Timestamp::now().0 as i64],
+        )?;
         let count = transaction.execute(
             "UPDATE submissions \
              SET status = 'accepted', height = NULL, leaf_index = NULL, proof_id = NULL \

@@ -149,6 +149,10 @@ fn a_restore_reopens_the_abandoned_results_and_corrects_the_tables() {
     buyer.api.send_request("PUT", "/v1/trades?timeout_s=60", &create_trade("replaced", "2"), 202);
     let path = format!("/v1/trades?{}", format_identity("withdrawn"));
     buyer.api.send_request("DELETE", &path, &Value::Null, 200);
+    buyer.api.send_request("POST", "/v1/trades", &create_trade("by-command", "1"), 202);
+    let parties = "--buyer utility-000 --seller utility-001";
+    workspace.run_command(&format!("withdraw --dir net --as utility-000 {parties} by-command"), 0);
+    buyer.api.wait_for_statuses(&["superseded", "withdrawn", "pending", "withdrawn", "withdrawn"]);
     workspace.write_file("old.json", &agent.api.get_json("/v1/submissions/2/receipt").to_string());
 
     // Unlike the trades, this payment does not return after the restore.
@@ -169,7 +173,14 @@ fn a_restore_reopens_the_abandoned_results_and_corrects_the_tables() {
 
     let [agent, buyer] = ["exchange", "utility-000"].map(start_gateway);
     agent.api.wait_for_statuses(&["settled", "settled", "conflict"]);
-    buyer.api.wait_for_statuses(&["superseded", "withdrawn", "pending", "withdrawn"]);
+    buyer.api.wait_for_statuses(&[
+        "superseded",
+        "withdrawn",
+        "pending",
+        "withdrawn",
+        "retracted",
+        "not_pending",
+    ]);
     assert_eq!(agent.api.get_json("/v1/submissions/1"), kept);
     workspace.write_file("new.json", &agent.api.get_json("/v1/submissions/2/receipt").to_string());
     workspace.run_command("verify --genesis genesis.json new.json", 0);

@@ -1,12 +1,14 @@
 //! When a submission is retried after `quota_exceeded`, and when its refusal is reported.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hinterland_types::Outcome::{NotPending, QuotaExceeded, Settled};
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::{Batch, Intent, Parameters, Slot, Trade};
 
 use super::harness::Harness;
+use crate::dispatcher::DispatcherOptions;
 use crate::testing::TaggedUpdates;
 
 /// The quota is 1. After slot 2, trade 0 is pending and the others of `trade_count` wait for quota.
@@ -167,4 +169,24 @@ fn stopping_the_retries_reports_the_waiting_refusals_and_later_ones() {
     harness.submit_trades(2..3);
     run_slot(&mut harness, 3, &[]);
     assert_eq!(harness.list_outcomes(), [(2, QuotaExceeded)]);
+}
+
+#[test]
+fn probes_find_quota_that_no_result_of_the_client_has_released() {
+    let parameters = Parameters { pending_quota: 31, ..Default::default() };
+    let config = FixtureConfig { parameters, ..Default::default() };
+    let options = DispatcherOptions { quota_timeout: Duration::MAX, ..Default::default() };
+    let mut harness = Harness::with_config(config, options);
+    // Another process of the member holds all but one unit of the quota.
+    let others = Vec::from_iter((100..130).map(|tag| get_trade(&harness, tag)));
+    let batch = harness.fixture.sign_batch(others[0].buyer, Slot(60), others.clone());
+    harness.finalize_block(2, &[batch]);
+    harness.submit_trades(0..31);
+    let mut confirmation_count: usize = (3..34).map(|slot| run_slot(&mut harness, slot, &[])).sum();
+    assert_eq!((confirmation_count, harness.pending_tags.len()), (31 + 1, 1));
+
+    let batch = harness.fixture.sign_batch(others[0].seller, Slot(60), others);
+    run_slot(&mut harness, 34, &[batch]);
+    confirmation_count = (35..55).map(|slot| run_slot(&mut harness, slot, &[])).sum();
+    assert_eq!((confirmation_count, harness.pending_tags.len()), (30, 31));
 }
