@@ -68,3 +68,6 @@ neither command has an answer then, and a first `replace` wins whichever execute
 
 A restore is the exception to the rule that an old file cannot undo a correction, because it abandons the tombstones too. The same tester followed the members' guide and settled a withdrawn trade.
 The guide now corrects the files first. The gateway repeats a withdrawal that it has only observed, since it would otherwise confirm those terms again without any action of the member.
+
+A key rotation is the other exception. The tester had a command replace a gateway's pending terms, and after a rotation the gateway confirmed its own terms again. We kept that: the ledger cannot tell
+the member's replacement from a thief's, and after a theft the gateway's terms are the ones to restore. The guide has the member repeat its other corrections first.
