@@ -158,6 +158,9 @@ impl Relays {
             {
                 relays.retain(is_current);
             }
+            if !quorum.is_saturated(context) {
+                quorum.remove_slow_relays(&mut relays);
+            }
             let mut times: Vec<_> = relays.iter().copied().map(get_time).collect();
             let is_small = times.len() < MIN_RELAY_COUNT;
             let fastest_count = if is_small { 1 } else { MIN_RELAY_COUNT.max(times.len() / 4) };

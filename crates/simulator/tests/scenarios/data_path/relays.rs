@@ -31,6 +31,27 @@ fn validators_with_a_queue_of_chunks_stop_relaying(size: Size) -> TestResult {
     Ok(())
 }
 
+#[test]
+fn only_one_of_two_validators_that_replay_slowly_in_a_group_of_eight_stops_relaying() -> TestResult
+{
+    let [slowest, slow, fast] = [0, 2, 4].map(validator);
+    let config = (TWO_REGIONS.create_config())
+        .with_fault([slowest], Fault::SlowReplay(milliseconds(200)))
+        .with_fault([slow], Fault::SlowReplay(milliseconds(100)));
+    let mut cluster = TWO_REGIONS.start_cluster(config, 100)?;
+    cluster.add_market(Market::new(0..16, 3_000));
+    let count_forwarded = |cluster: &Cluster| {
+        [slowest, slow, fast]
+            .map(|node| get_statistics(cluster, node).counters.forwarded_chunk_count)
+    };
+    cluster.run_for_ms(3_000)?;
+    let earlier = count_forwarded(&cluster);
+    cluster.run_for_ms(2_000)?;
+    let later = count_forwarded(&cluster);
+    assert_eq!([0, 1, 2].map(|index| later[index] > earlier[index]), [false, true, true]);
+    converge_in_first_term(&mut cluster)
+}
+
 test_at_both_sizes!(f_relays_that_forward_after_the_repair_cause_no_backlog, TWO_FULL_GROUPS);
 
 /// Each copy of a faulty relay follows the repair of its chunk, and so looks like one from a queue.
