@@ -4,3 +4,58 @@
 
 After 33 of 100 validators are killed, p99 at 40,000 trades/s rises from 1.0 s to between 1.1 and 2.9 s. Every vote is then needed. Which validator votes last in each block, and what has it waited for:
 its processor, a relay, a repair or a retransmission? One machine cannot say, because its validators share their cores.
+
+## Method
+
+The 114 AMD EPYC machines, their links and the four `bench` processes are those of [the earlier runs](separate-machines.md). The build is `c6622ec` without link-time optimization, with `RUST_LOG=info,phase=trace`, which logs every
+batch, chunk, request and vote. The clocks were set from one machine before each run. Every third validator was killed with SIGKILL. There was one run with BBR and one with CUBIC at 40,000 trades/s, and one with CUBIC at 100,000.
+
+The hosts were busy. They took 0.1 to 0.2 of the median validator's two cores, 0.8 to 1.1 of the slowest tenth's, and at times 4 of one producer's eight. Every figure on this page includes that.
+
+## What the last validator waited for
+
+| 40,000 trades/s, ms from the slot's start | All 100: 50% | 67% | 67 survivors: 50% | Last |
+|---|---|---|---|---|
+| Has the draft | 54 | 55 | 58 | 78 |
+| Has its chunks | 57 | 58 | 61 | 85 |
+| Has executed it | 131 | 142 | 139 | 334 |
+| Has voted | 135 | 146 | 143 | 355 |
+| Has sent its commit vote | 198 | 199 | 409 | 464 |
+| Has the finality proof | 257 | 258 | 545 | 581 |
+
+It waited for its processor. The data was there by 85 ms, and the same five to ten machines then took 200 to 300 ms to execute it, against a median of 75. Both cores of every validator are full in that phase.
+`perf` on one of them shows, per block, 65 ms of execution, 36 ms to encode the block for the log, and 28 ms for the protocol thread and the tunnel.
+
+That explains 290 ms, and p99 rose by 500 to 1,200 ms. Three reactions to the slow validators added the rest:
+
+| Reaction | Evidence | Change |
+|---|---|---|
+| The quorum position was that of the slowest validator, so its lag made the links count as saturated. A block then stops 2δ beyond that position | Blocks of 13,000 to 24,000 confirmations instead of 40,000, whose primary held 10 to 26 further chunks of each stream | The position follows two thirds of the current validators, up to 300 ms ahead of the quorum. The mean lag is smoothed over 250 ms |
+| A window was 1.1 round trips of the mean rate, about 160 KB. The members send 150 to 180 KB per stream within one round trip, so any late acknowledgement held batches back | Up to 150 KB per stream left in the 160 ms around the seal, instead of 30 | Two round trips, unless the links are saturated |
+| A member whose batch had no result 800 ms after its slot's start skipped flushes for 1.2 s. One missed block was enough | From the code. It fits the seconds with a p99 of 2.0 to 2.9 s | It skips flushes only from 1.8 s |
+
+In the simulator, 1,000 members send 15,000 trades/s to 25 validators, of which eight are killed and two get their chunks 150 ms late. Blocks alternated between 4,000 and 25,000 confirmations before these changes, and held 13,000 to 16,000 afterwards.
+
+### Wrong guesses
+
+- **Dialling dead peers.** The threads that dial used under 0.02 cores.
+- **The survivors' extra relaying.** A smaller group has fewer recipients too. A validator sent 29 Mbit/s after the kills and 28 before.
+- **Repairs.** There were fewer requests after the kills, and 99% of the chunks arrived within 122 ms instead of 155. Only the block of the kill itself needed repairs, which ended 260 ms into its slot.
+- **Retransmissions.** In the simulator, a lost manifest adds 200 ms to about one block in seven of a bare quorum. On the machines that is hidden behind the slow validators. A second copy on the bulk connection was therefore not built.
+
+## The margin of the single flush
+
+[The earlier runs](separate-machines.md#the-margin-of-the-single-flush) needed a margin of 110 ms, and blamed retransmissions. The trace shows that the streams need much less:
+
+| A chunk leaves another region, ms before the slot | Over 125 | 100 to 125 | 75 to 100 | 50 to 75 |
+|---|---|---|---|---|
+| Chunks in 45 blocks | 2,799 | 414 | 339 | 396 |
+| Missed the block | 0% | 0.2% | 0.9% | 4.5% |
+
+The batches reached their producers 40 ms later than their members had flushed them. In a busy network the client preferred any distant producer that was just in time, which used up the margin before the stream began.
+A crowd's last batch now goes to a near producer, and the margin is 50 ms. It also leaves equally early for a near primary. A later flush for that slot shortens no p99, which the other slots set, and its chunks would reach the distant validators after the draft.
+
+## Slow validators at 100,000 trades/s
+
+The median validator was busy for 1.5 of its two cores, and the slowest could not keep up. The two that we examined received 91 to 95 Mbit/s, because they fetched whole blocks beside 65 Mbit/s of streams that then arrived too late to be of use.
+They fell up to 8 s behind and held up to 620 MiB. After the kills, the chain stalled for 4.7 s until they had caught up. A node now leaves the streams after eight such blocks instead of 40.

@@ -31,3 +31,8 @@ An ahead proposal names a producer and not a block, so it needs no replay. If th
 It does so once, and only after 650 ms. Such a leader may see no header at all, so its counts of late blocks would otherwise take the slots of slow, live primaries. A second mute producer still costs the slot.
 
 Stopping the leader's heartbeats was the alternative. A leader that lags under load would then change the term as well.
+
+## Without drafts
+
+The two tests that drop every draft still fail, and no schedule can make them pass. A block names its parent's id and executes on its state. If nothing of a block leaves its producer for 450 ms, the next producer
+starts 450 ms and one delay later, which is the whole slot before any replay. Only consecutive slots of one producer would avoid that delay.
