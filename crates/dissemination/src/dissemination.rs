@@ -103,7 +103,8 @@ impl Dissemination {
         self.remove_final_batches();
     }
 
-    fn remove_final_batches(&mut self) {
+    /// Does at once what [`Self::handle_final_block`] leaves to the next event.
+    pub fn remove_final_batches(&mut self) {
         let Self { context, store, producer: Some(producer), final_blocks, .. } = self else {
             return;
         };

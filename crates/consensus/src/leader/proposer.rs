@@ -172,6 +172,7 @@ impl Proposer {
 
     /// Asks for a child of `parent`, and returns the phase that waits for it.
     fn assign_slot(&mut self, context: &mut Context, inputs: &Inputs, parent: BlockRef) -> Phase {
+        context.data.remove_final_batches();
         let is_own_batch_late = (context.data.find_omission_start())
             .is_some_and(|admitted_at| context.is_due(admitted_at + context.timing.stall_timeout));
         let prefers_own = is_own_batch_late
