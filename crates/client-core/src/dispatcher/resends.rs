@@ -15,6 +15,8 @@ pub(super) const INITIAL_RESEND_DELAY: Duration = Duration::from_secs(2);
 const BACKUP_MARGIN: Duration = Duration::from_millis(100);
 /// The network delays within which a stream delivers a batch to every producer.
 const DELIVERY_DELAY_COUNT: u32 = 4;
+/// The same for a stream with a full window.
+const BUSY_DELIVERY_DELAY_COUNT: u32 = 10;
 /// A batch that is overtaken after this many omissions is more likely in a full block's backlog than lost.
 const MAX_OVERTAKEN_OMISSION_COUNT: u32 = 2;
 
@@ -60,8 +62,9 @@ impl<R> Dispatcher<R> {
             // A primary that has lost its slot may not have passed its batches on either.
             let needs_no_stream =
                 batch.recipients.contains(&header.producer) || batch.recipients == [primary];
-            let delay = match (is_congested, needs_no_stream && !is_large) {
+            let delay = match (is_congested, needs_no_stream) {
                 (true, _) => batch.resend_delay * (1 + u32::from(is_overloaded || is_late)),
+                (false, _) if is_large => parameters.network_delay() * BUSY_DELIVERY_DELAY_COUNT,
                 (false, true) => Duration::ZERO,
                 (false, false) => parameters.network_delay() * DELIVERY_DELAY_COUNT,
             };

@@ -104,19 +104,21 @@ fn a_batch_that_a_later_one_overtakes_is_resent() {
 }
 
 #[test]
-fn a_large_block_causes_a_resend_only_if_the_overtaking_batch_is_in_its_target_slot() {
-    for (slot, expected_count) in [(2, 3), (3, 2)] {
+fn a_large_block_causes_a_resend_only_of_an_old_batch_that_a_timely_one_overtakes() {
+    for (time_ms, slot, expected_count) in [(510, 2, 2), (1_100, 3, 3), (510, 3, 2)] {
         let mut harness = Harness::with_parameters(500, 1);
-        harness.submit_trades(0..2);
+        harness.dispatcher.awaited_slot = None;
+        harness.submit_trades(0..1);
+        harness.run_until(time_ms);
+        harness.submit_trades(1..2);
         let mut batches = vec![harness.sent[1].batch.clone()];
         for index in 0..6 {
             let create_trade = |number| harness.create_trade(&format!("{index}-{number}"), 1);
             let trades = Vec::from_iter((0..1_000).map(create_trade));
             batches.push(harness.fixture.sign_batch(trades[0].seller, Slot(100), trades));
         }
-        harness.dispatcher.awaited_slot = None;
         harness.finalize_block(slot, &batches);
-        assert_eq!(harness.sent.len(), expected_count, "slot {slot}");
+        assert_eq!(harness.sent.len(), expected_count, "time_ms {time_ms}, slot {slot}");
     }
 }
 
