@@ -93,6 +93,9 @@ impl Execution {
     /// threads leave.
     pub fn run_verifications(&self, tasks: Receiver<VerificationTask>) {
         lower_thread_priority();
+        let directory = self.lock_executor().get_view().directory().clone();
+        directory.participants().iter().for_each(|entry| entry.public_key.prepare_verification());
+        drop(directory);
         for task in tasks {
             let report = task.run();
             let batches = task.list_valid_batches(&report);

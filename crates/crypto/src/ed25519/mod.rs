@@ -40,6 +40,13 @@ impl SignatureHint {
     }
 }
 
+impl PublicKey {
+    /// Fills the cache that the first verification with a hint would otherwise fill, in about 25 µs.
+    pub fn prepare_verification(self) {
+        find_affine_key_points(self);
+    }
+}
+
 /// Returns the encodings of `R` and `s`.
 fn split_signature(signature: &Signature) -> [[u8; 32]; 2] {
     signature.0.as_chunks().0.try_into().expect("a signature has 64 bytes")
