@@ -72,6 +72,7 @@ pub struct Topology {
     groups: Vec<RelayGroup>,
     group_indexes: BTreeMap<NodeId, usize>,
     is_large: bool,
+    has_single_region: bool,
 }
 
 impl Topology {
@@ -88,6 +89,7 @@ impl Topology {
             groups: Vec::new(),
             group_indexes: BTreeMap::new(),
             is_large: chain.count_nodes(Role::Validator) >= scale.min_large_count,
+            has_single_region: false,
         };
         let mut members_by_region = BTreeMap::<_, RelayGroup>::new();
         for (node, _) in chain.nodes().iter() {
@@ -97,6 +99,7 @@ impl Topology {
                 _ => members.listeners.push(node),
             }
         }
+        topology.has_single_region = members_by_region.len() == 1;
         let mut remote_listeners = Vec::new();
         for RelayGroup { validators, listeners, .. } in members_by_region.into_values() {
             if validators.is_empty() {
@@ -138,6 +141,10 @@ impl Topology {
     /// Returns a number that the nodes of one region share, or `None` for an unlabelled node.
     pub fn find_region(&self, node: NodeId) -> Option<usize> {
         self.region_indexes.get(&node).copied()
+    }
+
+    pub fn has_single_region(&self) -> bool {
+        self.has_single_region
     }
 
     /// Returns whether the groups also carry the periodic messages, and rows the chunks between groups.

@@ -18,6 +18,10 @@ use crate::{BASE_CHUNK_BYTES, Chunk, DataMessage, MAX_CHUNK_BYTES, StreamId, Str
 /// length of the chunks.
 const MIN_FLUSH_DELAY: Duration = Duration::from_millis(3);
 const MAX_FLUSH_DELAY: Duration = Duration::from_millis(100);
+/// With this many members, batches arrive in every `MIN_FLUSH_DELAY` before a slot. Allowing for a distant
+/// primary then doubles the chunks, so a network of one region allows only `LOCAL_PRIMARY_DELAY`.
+const MIN_CROWDED_MEMBER_COUNT: usize = 500;
+const LOCAL_PRIMARY_DELAY: Duration = Duration::from_millis(5);
 /// The time in which a relay sends a chunk to its group.
 const MAX_FORWARDING_TIME_MS: usize = 25;
 /// The time within which each relay gets a chunk. TCP resets the congestion window of a connection that is
@@ -112,9 +116,12 @@ impl OwnStream {
     /// Returns how long a partial chunk waits: half of the time that is left to reach a far primary before
     /// the next slot.
     pub fn get_flush_delay(&self, context: &Context) -> Duration {
-        let slack = context
-            .get_time_to_next_slot()
-            .saturating_sub(context.directory.settings().network_delay());
+        let is_crowded = context.directory.participants().len() >= MIN_CROWDED_MEMBER_COUNT;
+        let primary_delay = match is_crowded && context.topology.has_single_region() {
+            true => LOCAL_PRIMARY_DELAY,
+            false => context.directory.settings().network_delay(),
+        };
+        let slack = context.get_time_to_next_slot().saturating_sub(primary_delay);
         let min_delay = MIN_FLUSH_DELAY * (self.writer.chunk_bytes / BASE_CHUNK_BYTES) as u32;
         (slack / 2).clamp(min_delay, MAX_FLUSH_DELAY)
     }

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use hinterland_types::clock::Time;
-use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, get_utility_name};
+use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, FixtureConfig, get_utility_name};
 use hinterland_types::{
     BatchContent, BlockHeader, Intent, Nonce, Regions, SessionId, Topology, compute_payload_root,
 };
@@ -324,4 +324,23 @@ fn full_backlog_is_not_scanned_after_each_event_and_delays_no_eligible_batch() {
     producer.handle_final_block(&mut context, &mut store, &sign_block(1, 0, backlog));
     producer.send_due_chunks(&mut context, &mut store);
     assert!(!producer.queue.contains_batch(&blocked));
+}
+
+#[test]
+fn partial_chunk_waits_longer_before_a_slot_only_with_many_members_in_one_region() {
+    let crowded = Fixture::new(&FixtureConfig { participant_count: 600, ..Default::default() });
+    let two_regions = Regions::from_iter([("far".to_owned(), ProducerIndex(1).into())]);
+    for (fixture, regions, expected_ms) in [
+        (&*FIXTURE, Regions::default(), 3),
+        (&crowded, two_regions, 3),
+        (&crowded, Regions::default(), 20),
+    ] {
+        let mut context = create_context();
+        context.directory = fixture.chain.genesis_directory().clone();
+        context.topology = Topology::new(&fixture.chain, &regions).into();
+        context.time.wall = FIXTURE_GENESIS_TIME + Duration::from_millis(455);
+        let key = hinterland_types::Hash::ZERO.into();
+        let stream = stream::OwnStream::new(ProducerIndex(0), key, false);
+        assert_eq!(stream.get_flush_delay(&context), Duration::from_millis(expected_ms));
+    }
 }
