@@ -3,7 +3,7 @@
 //! Every node verifies every batch's signature, so a trade waits for others while it has time to
 //! spare. Flushes become more frequent towards the slot, which limits the cost of one that is late.
 //! The members of a [`Crowd`] spread their flushes at random, and flush only once per block if the
-//! network is also busy. While their results are late they skip flushes, so lateness lowers the load.
+//! network is also busy or was recently late. While their results are late they skip flushes, so lateness lowers the load.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -45,6 +45,11 @@ const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 const EARLY_SPREAD_FACTOR: u32 = 3;
 /// From this size, a batch's signature costs a node less than its trades.
 const CROWDED_BATCH_CONFIRMATIONS: usize = 48;
+/// Within one site, the larger burst before the slot fills no link, so larger batches can save signatures.
+const LOCAL_CROWDED_BATCH_CONFIRMATIONS: usize = 128;
+/// How long a member flushes only once per block after a late one, because the nodes may be short of CPU time.
+/// It is random, so the load of the further flushes returns gradually.
+const SINGLE_FLUSH_HOLDS: Range<Duration> = Duration::from_secs(120)..Duration::from_secs(360);
 /// Skipped flushes add over a second to a trade, so one missed block and a slow quorum do not cause them.
 const SKIP_SLOT_COUNT: u64 = 2;
 /// The least time between the flushes of a member whose results are late. After 1.5 s, the producers
@@ -64,6 +69,8 @@ pub struct Schedule {
     is_late: bool,
     /// Whether that block is over `SKIP_SLOT_COUNT` slots later still.
     skips_flushes: bool,
+    /// Until then it flushes once per block, whatever the size of the blocks.
+    single_flush_until: Option<Instant>,
     /// The latest slot that has had its only flush, or has been skipped.
     closed_slot: Slot,
     /// The slot of the latest flush.
@@ -82,6 +89,7 @@ impl Schedule {
             crowd: Crowd::default(),
             is_late: false,
             skips_flushes: false,
+            single_flush_until: None,
             closed_slot: Slot(0),
             flushed_slot: Slot(0),
             random: StdRng::from_rng(random),
@@ -99,6 +107,10 @@ impl Schedule {
         let is_late = |slot| self.crowd.is_late(&self.chain, now, slot);
         self.is_late = slot.is_some_and(is_late);
         self.skips_flushes = slot.is_some_and(|slot| is_late(Slot(slot.0 + SKIP_SLOT_COUNT)));
+        self.single_flush_until = match self.is_late {
+            true => Some(now.instant + self.random.random_range(SINGLE_FLUSH_HOLDS)),
+            false => self.single_flush_until.filter(|&until| now.instant < until),
+        };
     }
 
     pub fn is_late(&self) -> bool {
@@ -113,13 +125,16 @@ impl Schedule {
     }
 
     fn flushes_once(&self, router: &Router) -> bool {
-        self.find_spread().is_some() && is_busy_size(self.crowd.get_block_size(), router)
+        self.find_spread().is_some()
+            && (self.single_flush_until.is_some()
+                || is_busy_size(self.crowd.get_block_size(), router))
     }
 
     /// Returns the number of queued trades that are flushed ahead of the schedule.
     pub fn get_flush_size(&self, router: &Router) -> usize {
         match self.flushes_once(router) && !self.skips_flushes {
-            true => CROWDED_BATCH_CONFIRMATIONS,
+            true if router.has_distant_producer() => CROWDED_BATCH_CONFIRMATIONS,
+            true => LOCAL_CROWDED_BATCH_CONFIRMATIONS,
             false => SMALL_BATCH_CONFIRMATIONS,
         }
     }

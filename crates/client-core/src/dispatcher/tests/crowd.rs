@@ -71,11 +71,41 @@ fn only_flush_between_sites_goes_to_a_near_producer_equally_early_for_every_prim
 }
 
 #[test]
-fn active_member_of_a_busy_network_flushes_every_48_trades() {
+fn active_member_of_a_busy_network_flushes_every_128_trades_within_a_site() {
     let sent = run_slots(&mut create_harness(), 40_000, 200, false);
-    assert!(sent.iter().all(|batch| batch.1 <= 48), "batches {sent:?}");
+    assert!(sent.iter().all(|batch| batch.1 <= 128), "batches {sent:?}");
+    assert!(sent.len() as u64 <= 2 * SLOT_COUNT, "batches {sent:?}");
+    assert!(sent.iter().all(|&(lead_ms, size)| size == 128 || lead_ms < 45), "batches {sent:?}");
+}
+
+#[test]
+fn active_member_of_a_busy_network_flushes_every_48_trades_between_sites() {
+    let mut harness = create_harness();
+    harness.set_near_producers(&[0, 4]);
+    let sent = run_slots(&mut harness, 40_000, 200, false);
+    assert_eq!(sent.iter().map(|batch| batch.1).max(), Some(48), "batches {sent:?}");
     assert!(sent.len() as u64 <= 5 * SLOT_COUNT, "batches {sent:?}");
-    assert!(sent.iter().all(|&(lead_ms, size)| size == 48 || lead_ms < 45), "batches {sent:?}");
+}
+
+#[test]
+fn late_block_causes_single_flushes_of_small_blocks_for_two_to_six_minutes() {
+    let mut harness = create_harness();
+    harness.submit_trades(0..1);
+    harness.run_until(1_900);
+    harness.submit_trades(1..2);
+    harness.run_until(2_000);
+    let mut ids = BTreeSet::new();
+    harness.sent.retain(|sent| ids.insert(sent.batch.id()));
+    harness.execute_sent_batches(4, &[]);
+    let mut count_batches_from = |time_ms| {
+        harness.run_until(time_ms);
+        let batch_count = run_slots(&mut harness, 3_000, 25, false).len() as u64;
+        // The last trades wait for one more block.
+        run_slots(&mut harness, 3_000, 0, false);
+        batch_count
+    };
+    assert_eq!(count_batches_from(100_000), SLOT_COUNT);
+    assert!(count_batches_from(362_000) >= 2 * SLOT_COUNT);
 }
 
 #[test]
