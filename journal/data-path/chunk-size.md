@@ -49,6 +49,8 @@ Precomputed tables for the stream keys were not built. A signature now takes 0.0
 
 ## Signatures of batches
 
+[A later entry](../protocol/signature-hints.md) has what was built.
+
 They were already verified in groups under the rules of ZIP-215, which give the same verdict as alone, and keys were already cached. By `perf`, a signature takes about 16 µs: 4 to decompress `R`,
 and 10 for its share of the multiplication. With 2,500 batches per block that is 80 ms/s on every node, so the number of batches matters most. The options below were only reasoned about.
 
