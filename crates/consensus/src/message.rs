@@ -183,6 +183,9 @@ impl Message {
         match self {
             Self::Block(block) => Some(block.header()),
             Self::Data(DataMessage::Manifest(manifest)) => Some(&manifest.header.header),
+            Self::Data(DataMessage::SignedManifest(signed)) if !signed.statement.is_draft => {
+                Some(&signed.statement.manifest.header.header)
+            }
             Self::Data(DataMessage::PayloadIndex(index)) => Some(&index.header.header),
             _ => None,
         }

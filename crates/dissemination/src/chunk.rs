@@ -28,7 +28,7 @@ pub const MAX_RUN_BYTES: usize = MAX_RUN_CHUNKS * BASE_CHUNK_BYTES;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct StreamId {
     pub producer: ProducerIndex,
-    /// Signs the stream's chunks and nothing else.
+    /// Signs the stream's chunks and relayed manifests, and nothing else.
     pub key: PublicKey,
 }
 

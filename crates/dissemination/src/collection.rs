@@ -14,12 +14,12 @@ use hinterland_types::{Hash, NodeId, ProducerIndex, Role};
 use crate::context::Context;
 use crate::shared_keys::Statement;
 use crate::store::MAX_STREAMS_PER_PRODUCER;
-use crate::{Acknowledgement, DataMessage, Lag, TaggedAcknowledgement};
+use crate::{Acknowledgement, AcknowledgementBundle, DataMessage, Lag, TaggedAcknowledgement};
 
 const TURN_MS: u64 = 8_000;
 /// A collector also serves members whose clocks differ from its own by this much.
 const MAX_CLOCK_SKEW_MS: u64 = 1_000;
-/// The positions in one message take about 64 KB.
+/// The positions in one message take at most 64 KB.
 const MAX_MESSAGE_POSITION_COUNT: usize = 1_024;
 
 /// Returns the collector of this validator's group at `time_ms`. Each group starts at another index, because
@@ -98,10 +98,7 @@ impl Collector {
             if collector == context.node {
                 self.collect_acknowledgement(context, collector, tagged);
             } else {
-                context.send_message(
-                    vec![collector],
-                    DataMessage::TaggedAcknowledgements(vec![tagged]),
-                );
+                context.send_message(vec![collector], DataMessage::TaggedAcknowledgement(tagged));
             }
             self.direct_producers.retain(|_, expiry| context.now() < *expiry);
             producers.retain(|producer| self.direct_producers.contains_key(producer));
@@ -144,7 +141,10 @@ impl Collector {
             collected.chunks((MAX_MESSAGE_POSITION_COUNT / get_max_position_count(context)).max(1))
         {
             let producers = context.chain.iter_node_ids(Role::Producer).collect();
-            context.send_message(producers, DataMessage::TaggedAcknowledgements(part.to_vec()));
+            context.send_message(
+                producers,
+                DataMessage::AcknowledgementBundle(AcknowledgementBundle::new(part).into()),
+            );
         }
     }
 }

@@ -15,6 +15,7 @@ use crate::assembly::{Assembler, MAX_PENDING_REQUESTS, REPAIR_SPAN};
 use crate::collection::{Collector, TagVerifier};
 use crate::context::Context;
 use crate::fetcher::{Demand, Fetcher};
+use crate::manifest_relay::ManifestRelay;
 use crate::producer::Producer;
 use crate::relay::Relay;
 use crate::server::Server;
@@ -22,7 +23,7 @@ use crate::store::ChunkStore;
 use crate::verification::Verifier;
 use crate::{
     BlockKey, Chunk, ChunkId, DataError, DataMessage, Item, Lag, Manifest, Output, RelayDuty,
-    SignedChunkHeader, Statistics, StreamStatistics, TaggedAcknowledgement, VerificationReport,
+    SignedChunkHeader, Statistics, StreamStatistics, VerificationReport,
 };
 
 const CLEANUP_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,6 +57,7 @@ pub struct Dissemination {
     context: Context,
     pub(crate) store: ChunkStore,
     relay: Relay,
+    manifest_relay: ManifestRelay,
     verifier: Verifier,
     assembler: Assembler,
     fetcher: Fetcher,
@@ -78,6 +80,7 @@ impl Dissemination {
         Self {
             store: ChunkStore::default(),
             relay: Relay::default(),
+            manifest_relay: ManifestRelay::default(),
             verifier: Verifier::default(),
             assembler: Assembler::default(),
             fetcher: Fetcher::new(derive_seed("hinterland/peer-selection")),
@@ -151,7 +154,8 @@ impl Dissemination {
         if !matches!(
             message,
             DataMessage::Acknowledgement(_)
-                | DataMessage::TaggedAcknowledgements(_)
+                | DataMessage::TaggedAcknowledgement(_)
+                | DataMessage::AcknowledgementBundle(_)
                 | DataMessage::Request(_)
         ) {
             fetcher.schedule_pass();
@@ -180,9 +184,32 @@ impl Dissemination {
                     self.tag_verifier.handle_key(context, sender, key);
                 }
             }
-            DataMessage::TaggedAcknowledgements(list) => list
-                .into_iter()
-                .for_each(|tagged| self.handle_tagged_acknowledgement(sender, tagged)),
+            DataMessage::TaggedAcknowledgement(tagged) => {
+                if let Some(acknowledger) = &mut self.acknowledger {
+                    acknowledger.collector.collect_acknowledgement(context, sender, tagged);
+                }
+            }
+            DataMessage::AcknowledgementBundle(bundle) => {
+                let Some(producer) = &mut self.producer else { return Ok(()) };
+                for tagged in bundle.iter_acknowledgements() {
+                    if self.tag_verifier.verify_acknowledgement(context, &tagged) {
+                        producer.handle_acknowledgement(
+                            now,
+                            store,
+                            tagged.validator,
+                            &tagged.acknowledgement,
+                        );
+                    }
+                }
+            }
+            DataMessage::SignedManifest(signed) => {
+                let producer = signed.statement.stream.producer.into();
+                if let Some(message) =
+                    self.manifest_relay.handle_manifest(context, store, sender, signed)?
+                {
+                    self.handle_message(producer, message, find_block)?;
+                }
+            }
             DataMessage::AcknowledgementRequest => {
                 if let (Some(acknowledger), Some(producer)) =
                     (&mut self.acknowledger, sender.as_producer())
@@ -218,26 +245,6 @@ impl Dissemination {
             }
         }
         Ok(())
-    }
-
-    fn handle_tagged_acknowledgement(
-        &mut self,
-        sender: NodeId,
-        tagged: Arc<TaggedAcknowledgement>,
-    ) {
-        let Self { context, store, .. } = self;
-        if let Some(acknowledger) = &mut self.acknowledger {
-            acknowledger.collector.collect_acknowledgement(context, sender, tagged);
-        } else if let Some(producer) = &mut self.producer
-            && self.tag_verifier.verify_acknowledgement(context, &tagged)
-        {
-            producer.handle_acknowledgement(
-                context.now(),
-                store,
-                tagged.validator,
-                &tagged.acknowledgement,
-            );
-        }
     }
 
     fn handle_chunk(
@@ -405,6 +412,13 @@ impl Dissemination {
     /// the latest selection.
     pub fn find_manifest(&self, block: &Block) -> Option<Arc<Manifest>> {
         self.producer.as_ref()?.find_manifest(block)
+    }
+
+    /// Sends this producer's `manifest` to the validators through relays. Returns false if the caller must send
+    /// it to them instead.
+    pub fn relay_manifest(&mut self, manifest: &Arc<Manifest>, is_draft: bool) -> bool {
+        let producer = self.producer.as_mut().expect("only a producer builds blocks");
+        producer.relay_manifest(&mut self.context, &self.store, manifest, is_draft)
     }
 
     /// Forgets the blocks up to `block`, which a snapshot has made final.

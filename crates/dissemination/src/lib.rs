@@ -9,8 +9,9 @@
 //! | `producer` | Admits batches, sends them as a stream under flow control, and selects a block's batches |
 //! | `store` | Holds the chunks of every stream, within a memory limit |
 //! | `relay` | Forwards and announces chunks within a relay group and a row |
+//! | `manifest_relay` | Passes manifests and drafts on within a relay group, in a large network |
 //! | `acknowledgement` | Reports a validator's positions and replay capacity to the producers |
-//! | `collection` | Carries a group's acknowledgements in one message, in a large network |
+//! | `collection`, `bundle` | Carry a group's acknowledgements in one message, in a large network |
 //! | `shared_keys` | Authenticates what a producer and a validator exchange through another validator |
 //! | `verification` | Verifies batches before their block arrives |
 //! | `assembly` | Completes blocks from manifests and payload indexes |
@@ -26,6 +27,7 @@
 
 mod acknowledgement;
 mod assembly;
+mod bundle;
 mod chunk;
 mod collection;
 mod compression;
@@ -34,6 +36,7 @@ mod dissemination;
 mod fetcher;
 mod lag;
 mod manifest;
+mod manifest_relay;
 mod message;
 mod producer;
 mod relay;
@@ -48,11 +51,13 @@ pub mod testing;
 mod tests;
 mod verification;
 
+pub use bundle::AcknowledgementBundle;
 pub use chunk::*;
 pub use context::Output;
 pub use dissemination::{Dissemination, Setup, SlotStatus};
 pub use lag::Lag;
 pub use manifest::*;
+pub use manifest_relay::{ManifestStatement, SignedManifest};
 pub use message::*;
 pub use shared_keys::Tag;
 pub use statistics::*;

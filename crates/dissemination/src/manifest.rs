@@ -17,6 +17,12 @@ pub struct Manifest {
     pub ranges: Vec<ChunkRange>,
 }
 
+impl Manifest {
+    pub(crate) fn count_bytes(&self) -> usize {
+        borsh::object_length(self).expect("a manifest has an encoding")
+    }
+}
+
 /// Consecutive whole runs of one stream.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChunkRange {

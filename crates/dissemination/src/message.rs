@@ -5,7 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{Batch, BlockId, Hash, Height, NodeId, ProducerIndex};
 
-use crate::{Chunk, ChunkId, Lag, Manifest, PayloadIndex, SignedChunkHeader, StreamId, Tag};
+use crate::{
+    AcknowledgementBundle, Chunk, ChunkId, Lag, Manifest, PayloadIndex, SignedChunkHeader,
+    SignedManifest, StreamId, Tag,
+};
 
 /// Orders blocks by height, so that a parent precedes its children.
 pub type BlockKey = (Height, BlockId);
@@ -34,10 +37,15 @@ pub enum DataMessage {
     LagNotice(Lag),
     /// From a validator of a large network to a producer. It is the secret key of their tags.
     SharedKey(Hash),
-    /// From a validator to its group's collector, and from that to every producer.
-    TaggedAcknowledgements(Vec<Arc<TaggedAcknowledgement>>),
+    /// From a validator to its group's collector.
+    TaggedAcknowledgement(Arc<TaggedAcknowledgement>),
     /// From a producer to a validator whose collected acknowledgement is overdue.
     AcknowledgementRequest,
+    /// From a collector to every producer.
+    AcknowledgementBundle(Arc<AcknowledgementBundle>),
+    /// Stands for a `Manifest` or a `Draft` in a large network. From its producer to two relays per group, and
+    /// from those to the other validators.
+    SignedManifest(Arc<SignedManifest>),
 }
 
 /// How the transport queues a message.
@@ -61,7 +69,9 @@ impl DataMessage {
             | Self::Announcement(_)
             | Self::Acknowledgement(_)
             | Self::SharedKey(_)
-            | Self::TaggedAcknowledgements(_)
+            | Self::TaggedAcknowledgement(_)
+            | Self::AcknowledgementBundle(_)
+            | Self::SignedManifest(_)
             | Self::AcknowledgementRequest
             | Self::Manifest(_)
             | Self::Draft(_)
@@ -130,7 +140,9 @@ pub struct Acknowledgement {
 }
 
 /// States that a node holds one version of every needed chunk below `chunk_count`.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct Position {
     pub chunk_count: u64,
     /// The first 16 bytes of the digest of the last of them.
@@ -151,6 +163,8 @@ pub enum Item {
 pub enum DataError {
     #[error("chunk {index} of producer {producer} does not verify")]
     InvalidChunk { producer: ProducerIndex, index: u64 },
+    #[error("a relayed manifest of producer {producer} does not verify")]
+    InvalidManifest { producer: ProducerIndex },
     #[error("the payload index of height {height} does not match its signed header")]
     InvalidPayloadIndex { height: Height },
 }

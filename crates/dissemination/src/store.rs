@@ -71,6 +71,8 @@ pub(crate) struct Stream {
     pub position: Position,
     /// The number of chunks that are known to exist.
     pub known_count: u64,
+    /// The greatest `sequence` of the stream's signed manifests.
+    pub manifest_sequence: u64,
     active_at: Instant,
     memory_bytes: usize,
 }

@@ -45,6 +45,11 @@ fn log_received_message(peer: NodeId, message: &Message) {
         Message::Data(DataMessage::Manifest(manifest)) => {
             log_phase("manifest_received", manifest.header.header.height);
         }
+        Message::Data(DataMessage::SignedManifest(signed)) => {
+            let phase =
+                if signed.statement.is_draft { "draft_received" } else { "manifest_received" };
+            log_phase(phase, signed.statement.manifest.header.header.height);
+        }
         Message::Data(DataMessage::Chunk(chunk, duty)) => {
             let (id, bytes) = (ChunkName(chunk.id()), chunk.payload.len());
             trace!(target: "phase", event = "chunk_received", %peer, %id, ?duty, bytes);

@@ -90,7 +90,8 @@ fn describe_message(message: &Message) -> Option<String> {
         | Message::LeaderHeartbeat { handback_term: None, .. } => return None,
         Message::Data(
             DataMessage::Acknowledgement(_)
-            | DataMessage::TaggedAcknowledgements(_)
+            | DataMessage::TaggedAcknowledgement(_)
+            | DataMessage::AcknowledgementBundle(_)
             | DataMessage::StreamStatus(_),
         ) => {
             return None;

@@ -47,6 +47,10 @@ impl Behaviour for Slow {
         Some(event)
     }
 
+    fn bypasses_relays(&self) -> bool {
+        false
+    }
+
     fn filter_message(&mut self, context: &mut Context, recipients: Vec<NodeId>, message: Message) {
         if let Some(block_id) = message.find_block_header().map(BlockHeader::compute_id)
             && let Some(&(_, time)) = self.release_times.iter().find(|(id, _)| *id == block_id)

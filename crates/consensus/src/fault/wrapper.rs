@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hinterland_dissemination::{DataMessage, Statistics};
 use hinterland_types::{
-    Batch, Block, BlockHeader, BlockId, Chain, NodeId, NodeKeys, NodeStatus, SignedHeader,
+    Batch, Block, BlockHeader, BlockId, Chain, NodeId, NodeKeys, NodeStatus, Role, SignedHeader,
     SignedProposal, VoteData, compute_payload_root,
 };
 
@@ -27,6 +27,12 @@ pub trait Behaviour: Send {
     /// Emits what the node does instead of sending `message`.
     fn filter_message(&mut self, context: &mut Context, recipients: Vec<NodeId>, message: Message) {
         context.send_message(recipients, message);
+    }
+
+    /// Returns whether the node's own blocks bypass the relays of a large network, so that `filter_message`
+    /// decides what each validator gets.
+    fn bypasses_relays(&self) -> bool {
+        true
     }
 
     /// Emits what the node does instead of an action other than [`Action::Send`].
@@ -167,7 +173,16 @@ impl FaultyNode {
         }
         for action in output.actions {
             match action {
-                Action::Send { recipients, message } => {
+                Action::Send { mut recipients, mut message } => {
+                    if let Message::Data(DataMessage::SignedManifest(signed)) = &message
+                        && context.node.role == Role::Producer
+                        && self.behaviour.bypasses_relays()
+                        && !signed.statement.is_draft
+                    {
+                        recipients = context.chain.iter_node_ids(Role::Validator).collect();
+                        message =
+                            Message::Data(DataMessage::Manifest(signed.statement.manifest.clone()));
+                    }
                     let block = match &message {
                         Message::Data(DataMessage::Manifest(manifest)) => {
                             context.find_block(manifest.header.header.compute_id())

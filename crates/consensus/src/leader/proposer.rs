@@ -297,7 +297,14 @@ impl Proposer {
             resend: Ticker::starting_at(expected_at + context.timing.resend_interval),
             executed_block: None,
         });
-        open.send_to(context, replica, &Vec::from_iter(context.iter_nodes()));
+        let mut recipients = Vec::from_iter(context.iter_nodes());
+        if context.topology.is_large() {
+            // The validators of the other regions get `justify` from their own collectors.
+            recipients.sort_by_cached_key(|&node| {
+                node.role == Role::Validator && !context.share_region(node, context.node)
+            });
+        }
+        open.send_to(context, replica, &recipients);
         Some(())
     }
 

@@ -38,12 +38,11 @@ pub(super) fn send_draft(
     let draft =
         Draft::new(&header, candidates.to_vec()).expect("payload_root is that of the batches");
     let Some(manifest) = context.data.find_manifest(draft.as_block()) else { return };
-    let message = Message::Data(DataMessage::Draft(manifest));
     let is_late = context.get_slot_age(template.slot) > context.timing.network_delay;
     let next_primary = context.chain.get_producer(template.slot.next(), 0);
     if confirmation_count >= MIN_CONFIRMATIONS_PER_VALIDATOR * validator_count {
-        context.broadcast(message);
+        super::broadcast_manifest(context, manifest, true);
     } else if is_late && next_primary != template.producer {
-        context.send(next_primary.into(), message);
+        context.send(next_primary.into(), Message::Data(DataMessage::Draft(manifest)));
     }
 }

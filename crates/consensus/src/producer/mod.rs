@@ -6,7 +6,7 @@ mod draft;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_dissemination::{DataMessage, SlotStatus};
+use hinterland_dissemination::{DataMessage, Manifest, SlotStatus};
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::clock::RateLimiter;
 use hinterland_types::{
@@ -88,7 +88,7 @@ impl Producer {
             Ok(block) => {
                 context.data.record_built_block(block);
                 if let Some(manifest) = context.data.find_manifest(block) {
-                    context.broadcast(Message::Data(DataMessage::Manifest(manifest)));
+                    broadcast_manifest(context, manifest, false);
                 }
                 context.send(context.node, Message::Block(block.clone()));
             }
@@ -139,7 +139,7 @@ impl Producer {
         let children = tree.iter_regular_children(parent, slot);
         let mut existing = children.filter(|entry| entry.block.header().producer == self.index);
         if let Some(manifest) = existing.find_map(|e| context.data.find_manifest(&e.block)) {
-            return context.broadcast(Message::Data(DataMessage::Manifest(manifest)));
+            return broadcast_manifest(context, manifest, false);
         }
         let is_limited = is_overdue && self.limited_slot != Some(self.final_slot);
         self.limited_slot = is_limited.then_some(slot).or(self.limited_slot);
@@ -226,4 +226,13 @@ impl Producer {
             context.send_to_role(Role::Validator, Message::Complaint);
         }
     }
+}
+
+/// Sends the `manifest` of a block or a draft to every peer. In a large network, relays serve the validators.
+fn broadcast_manifest(context: &mut Context, manifest: Arc<Manifest>, is_draft: bool) {
+    let is_relayed = context.data.relay_manifest(&manifest, is_draft);
+    let peers = context.connected_peers.iter().copied();
+    let recipients = peers.filter(|peer| !is_relayed || peer.role != Role::Validator);
+    let create_message = if is_draft { DataMessage::Draft } else { DataMessage::Manifest };
+    context.multicast(recipients, Message::Data(create_message(manifest)));
 }

@@ -1,18 +1,21 @@
-//! Sends each chunk to two relays per group. In a large network one copy serves a row of relays.
+//! Sends each chunk to two relays per group. In a large network one copy serves a row of relays, and the
+//! relays also get the manifests.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hinterland_types::{Hash, MAX_ROW_LENGTH, NodeId};
+use hinterland_types::{Hash, MAX_ROW_LENGTH, NodeId, Role};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::Producer;
 use super::quorum::{QuorumTracker, get_round_trip};
 use crate::context::Context;
+use crate::manifest_relay::MAX_RELAYED_BYTES;
 use crate::shared_keys::Statement;
-use crate::store::Stream;
-use crate::{Chunk, DataMessage, Lag, RelayDuty, RelayTask, StreamId, Tag};
+use crate::store::{ChunkStore, Stream};
+use crate::{Chunk, DataMessage, Lag, Manifest, RelayDuty, RelayTask, StreamId, Tag};
 
 /// In a group with fewer connected validators, a second relay would save almost no copies.
 const MIN_RELAY_COUNT: usize = 4;
@@ -31,6 +34,39 @@ fn get_second_index(turn: usize, relay_count: usize) -> usize {
     let min_distance = relay_count.div_ceil(3);
     let distance = min_distance + turn / relay_count % (relay_count + 1 - 2 * min_distance);
     (turn + distance) % relay_count
+}
+
+impl Producer {
+    /// Returns false unless the network is large and `manifest` is short.
+    pub fn relay_manifest(
+        &mut self,
+        context: &mut Context,
+        store: &ChunkStore,
+        manifest: &Arc<Manifest>,
+        is_draft: bool,
+    ) -> bool {
+        let id = self.stream.id;
+        let is_relayed = context.topology.is_large() && manifest.count_bytes() <= MAX_RELAYED_BYTES;
+        let Some(stream) = store.streams.get(&id).filter(|_| is_relayed) else { return false };
+        let Relays { groups, mut direct_recipients } =
+            Relays::select(context, &self.quorum, id, stream);
+        let signed = self.stream.sign_manifest(context, manifest.clone(), is_draft);
+        let turn = signed.statement.sequence as usize;
+        let list_relays = |get_index: fn(usize, usize) -> usize| {
+            let mut relays =
+                Vec::from_iter(groups.values().map(|relays| relays[get_index(turn, relays.len())]));
+            // The vote of the own region arrives first in any case.
+            let own_region = context.topology.find_region(context.node);
+            relays.sort_by_key(|&relay| context.topology.find_region(relay) == own_region);
+            relays
+        };
+        let relays = [list_relays(|turn, count| turn % count), list_relays(get_second_index)];
+        context.send_message(relays.concat(), DataMessage::SignedManifest(signed.into()));
+        direct_recipients.retain(|recipient| recipient.role == Role::Validator);
+        let create_message = if is_draft { DataMessage::Draft } else { DataMessage::Manifest };
+        context.send_message(direct_recipients, create_message(manifest.clone()));
+        true
+    }
 }
 
 /// The relays that one copy from the producer reaches.

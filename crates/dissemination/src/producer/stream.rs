@@ -12,7 +12,10 @@ use super::relays::Relays;
 use crate::chunk::ChunkWriter;
 use crate::context::Context;
 use crate::store::{ChunkStore, Run};
-use crate::{BASE_CHUNK_BYTES, Chunk, DataMessage, MAX_CHUNK_BYTES, StreamId, StreamStatus};
+use crate::{
+    BASE_CHUNK_BYTES, Chunk, DataMessage, MAX_CHUNK_BYTES, Manifest, ManifestStatement,
+    SignedManifest, StreamId, StreamStatus,
+};
 
 /// The bounds on the time for which a partial chunk waits for further batches. The lower one grows with the
 /// length of the chunks.
@@ -40,6 +43,7 @@ pub(super) struct OwnStream {
     /// The number of sent chunks at the latest periodic status, and at the one before.
     status_counts: [u64; 2],
     status_turn: u16,
+    manifest_sequence: u64,
     pub next_status_at: Instant,
 }
 
@@ -52,6 +56,7 @@ impl OwnStream {
             unsent_chunks: VecDeque::new(),
             status_counts: [0; 2],
             status_turn: 0,
+            manifest_sequence: 0,
             next_status_at: Instant::default(),
         }
     }
@@ -124,6 +129,22 @@ impl OwnStream {
         let slack = context.get_time_to_next_slot().saturating_sub(primary_delay);
         let min_delay = MIN_FLUSH_DELAY * (self.writer.chunk_bytes / BASE_CHUNK_BYTES) as u32;
         (slack / 2).clamp(min_delay, MAX_FLUSH_DELAY)
+    }
+
+    pub fn sign_manifest(
+        &mut self,
+        context: &Context,
+        manifest: Arc<Manifest>,
+        is_draft: bool,
+    ) -> SignedManifest {
+        self.manifest_sequence += 1;
+        let statement = ManifestStatement {
+            stream: self.id,
+            sequence: self.manifest_sequence,
+            is_draft,
+            manifest,
+        };
+        SignedManifest { signature: context.chain.sign(&self.writer.key, &statement), statement }
     }
 
     pub fn has_unsent_chunk(&self) -> bool {

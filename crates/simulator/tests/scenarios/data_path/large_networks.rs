@@ -1,7 +1,7 @@
 //! The rules of a large network: rows, collected acknowledgements and relayed heartbeats.
 
 use hinterland_consensus::{Decision, HeartbeatData, SignedHeartbeat, TimeoutReason};
-use hinterland_dissemination::{RelayTask, Tag};
+use hinterland_dissemination::{AcknowledgementBundle, RelayTask, Tag};
 
 use super::support::*;
 
@@ -34,12 +34,15 @@ fn producers_and_the_leader_exchange_periodic_messages_only_with_the_groups() ->
         record_streams(&mut cluster, move |Envelope { sender, recipient, message, .. }| {
             let kind = match (sender.role, recipient.role, message) {
                 (Role::Producer, _, Message::Data(DataMessage::Chunk(..))) => "chunk",
+                (Role::Producer, Role::Validator, _) if message.find_block_header().is_some() => {
+                    "manifest"
+                }
                 (_, Role::Validator, Message::Data(DataMessage::StreamStatus(_))) => "status",
                 (Role::Leader, Role::Validator, Message::SignedHeartbeat { .. }) => "heartbeat",
                 (
                     Role::Validator,
                     Role::Producer,
-                    Message::Data(DataMessage::TaggedAcknowledgements(_)),
+                    Message::Data(DataMessage::AcknowledgementBundle(_)),
                 ) => "collection",
                 (
                     _,
@@ -57,6 +60,7 @@ fn producers_and_the_leader_exchange_periodic_messages_only_with_the_groups() ->
     cluster.run_for_ms(4_000)?;
     let counts = counts.take();
     assert_eq!(counts["chunk"], 2 * usize::from(SIZE.region_count) * streams.borrow().chunks.len());
+    assert_eq!(counts["manifest"], 8 * 2 * GROUP_COUNT);
     assert_eq!(counts["heartbeat"], 80 * GROUP_COUNT);
     assert_eq!(counts["status"], 7 * usize::from(SIZE.validator_count));
     // A collector sends at most once per 12.5 ms.
@@ -83,9 +87,11 @@ fn check_faulty_relays(delay: Option<Duration>) -> TestResult {
                 counts[1] += 1
             }
             Message::SignedHeartbeat { .. }
-            | Message::Data(DataMessage::Chunk(..) | DataMessage::TaggedAcknowledgements(_))
-                if is_faulty =>
-            {
+            | Message::Data(
+                DataMessage::Chunk(..)
+                | DataMessage::AcknowledgementBundle(_)
+                | DataMessage::SignedManifest(_),
+            ) if is_faulty => {
                 return delay;
             }
             _ if is_faulty => return None,
@@ -213,6 +219,64 @@ fn only_the_producer_can_make_a_validator_forward_a_chunk() -> TestResult {
     Ok(())
 }
 
+/// The faulty validators acknowledge, so that they are selected as relays. A quorum needs every honest one.
+#[test]
+fn f_relays_that_drop_manifests_cost_no_slot() -> TestResult {
+    let faulty = list_faulty_validators();
+    let mut cluster = start_large_cluster(faulty.clone())?;
+    cluster.set_interceptor(move |Envelope { sender, message, .. }| match message {
+        Message::Vote(_) | Message::Data(DataMessage::SignedManifest(_))
+            if faulty.contains(&sender) =>
+        {
+            None
+        }
+        _ => DELIVER,
+    });
+    cluster.add_market(Market::new(0..16, 3_000));
+    cluster.run_for_ms(8_000)?;
+    let request_count =
+        sum_counters(&cluster, &SIZE.list_validators(), |c| c.payload_index_request_count);
+    assert!(request_count > 0, "no group had two faulty relays");
+    assert_slots_filled(&cluster, &[]);
+    converge_in_first_term(&mut cluster)?;
+    assert_p99_latency(&cluster, 1_500, |_| true);
+    Ok(())
+}
+
+/// Either would use up the rate limit on the producer's manifests, and the true one would be dropped.
+#[test]
+fn repeated_and_forged_manifests_delay_no_block() -> TestResult {
+    let mut cluster = start_large_cluster(list_faulty_validators())?;
+    let latest = Rc::new(RefCell::new(None));
+    let shared_latest = latest.clone();
+    cluster.set_interceptor(move |envelope| {
+        if let Message::Data(DataMessage::SignedManifest(signed)) = envelope.message {
+            shared_latest.replace(Some(signed.clone()));
+        }
+        DELIVER
+    });
+    cluster.run_for_ms(100)?;
+    let mut forged = latest.take().expect("a block has been sealed");
+    let repeated = forged.clone();
+    Arc::make_mut(&mut forged).statement.sequence = u64::MAX;
+    let recipients = SIZE.list_validators().split_off(GROUP_COUNT);
+    for signed in [repeated, forged] {
+        for &recipient in &recipients {
+            let sender = validator(recipient.index % GROUP_COUNT as u16);
+            inject_data(
+                &mut cluster,
+                sender,
+                &[recipient; 40],
+                DataMessage::SignedManifest(signed.clone()),
+            );
+        }
+    }
+    cluster.run_for_ms(4_000)?;
+    assert_eq!(sum_counters(&cluster, &recipients, |c| c.payload_index_request_count), 0);
+    assert_slots_filled(&cluster, &[]);
+    Ok(())
+}
+
 /// Each acknowledgement reports a replay capacity, from which the producer derives its size limit.
 #[test]
 fn collector_can_neither_change_nor_repeat_an_acknowledgement() -> TestResult {
@@ -221,10 +285,10 @@ fn collector_can_neither_change_nor_repeat_an_acknowledgement() -> TestResult {
     let recorded = Rc::new(RefCell::new(BTreeMap::new()));
     let shared_record = recorded.clone();
     cluster.set_interceptor(move |envelope| {
-        if let Message::Data(DataMessage::TaggedAcknowledgements(list)) = envelope.message {
-            shared_record
-                .borrow_mut()
-                .extend(list.iter().map(|tagged| (tagged.validator, tagged.clone())));
+        if let Message::Data(DataMessage::AcknowledgementBundle(bundle)) = envelope.message {
+            shared_record.borrow_mut().extend(
+                bundle.iter_acknowledgements().map(|tagged| (tagged.validator, Arc::new(tagged))),
+            );
         }
         DELIVER
     });
@@ -242,7 +306,7 @@ fn collector_can_neither_change_nor_repeat_an_acknowledgement() -> TestResult {
     }
     // No true acknowledgement may overwrite a false one.
     cluster.set_interceptor(|envelope| match envelope.message {
-        Message::Data(DataMessage::Acknowledgement(_) | DataMessage::TaggedAcknowledgements(_)) => {
+        Message::Data(DataMessage::Acknowledgement(_) | DataMessage::AcknowledgementBundle(_)) => {
             None
         }
         _ => DELIVER,
@@ -257,10 +321,25 @@ fn collector_can_neither_change_nor_repeat_an_acknowledgement() -> TestResult {
             &mut cluster,
             collector,
             &[producer(0)],
-            DataMessage::TaggedAcknowledgements(list),
+            DataMessage::AcknowledgementBundle(AcknowledgementBundle::new(&list).into()),
         );
         cluster.run_for_ms(20)?;
         assert!(get_size_limit(&cluster) > old_limit);
+    }
+    Ok(())
+}
+
+/// The relays add a further δ to every block.
+#[test]
+fn producers_that_take_450_ms_keep_their_slots_if_each_hop_takes_50_ms() -> TestResult {
+    for slow_count in [1, 7] {
+        let topology_scale = TopologyScale { group_size: 6, min_large_count: 0 };
+        let link = LinkQuality::with_delay_ms(49, 50);
+        let config = ClusterConfig { topology_scale, link, ..create_config(12) };
+        let mut cluster =
+            start_cluster(config.with_fault((0..slow_count).map(producer), SLOW_BLOCKS))?;
+        cluster.run_for_ms(12_000)?;
+        assert_slots_filled(&cluster, &[]);
     }
     Ok(())
 }

@@ -1,0 +1,70 @@
+//! The acknowledgements of a group, with each distinct position written once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hinterland_types::{NodeId, ProducerIndex};
+
+use crate::{Acknowledgement, Position, StreamId, Tag, TaggedAcknowledgement};
+
+#[derive(Debug, Default, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AcknowledgementBundle {
+    positions: Vec<(StreamId, Position)>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Entry {
+    validator: NodeId,
+    sequence: u64,
+    position_indexes: Vec<u16>,
+    replay_capacity: u32,
+    tags: Vec<(ProducerIndex, Tag)>,
+}
+
+impl AcknowledgementBundle {
+    /// The `acknowledgements` must have fewer than 2¹⁶ positions.
+    pub fn new(acknowledgements: &[Arc<TaggedAcknowledgement>]) -> Self {
+        let mut bundle = Self::default();
+        let mut indexes = BTreeMap::new();
+        for tagged in acknowledgements {
+            let Acknowledgement { positions, replay_capacity } = &*tagged.acknowledgement;
+            let insert_position = |&position| {
+                *indexes.entry(position).or_insert_with(|| {
+                    bundle.positions.push(position);
+                    (bundle.positions.len() - 1) as u16
+                })
+            };
+            bundle.entries.push(Entry {
+                validator: tagged.validator,
+                sequence: tagged.sequence,
+                position_indexes: positions.iter().map(insert_position).collect(),
+                replay_capacity: *replay_capacity,
+                tags: tagged.tags.clone(),
+            });
+        }
+        bundle
+    }
+
+    /// Omits an entry with an invalid index, or with more positions than the bundle has.
+    pub fn iter_acknowledgements(&self) -> impl Iterator<Item = TaggedAcknowledgement> {
+        let entries = self.entries.iter();
+        entries.filter(|entry| entry.position_indexes.len() <= self.positions.len()).filter_map(
+            |entry| {
+                let Entry { validator, sequence, ref position_indexes, replay_capacity, ref tags } =
+                    *entry;
+                let find_position = |&index| self.positions.get(usize::from(index)).copied();
+                let positions =
+                    position_indexes.iter().map(find_position).collect::<Option<_>>()?;
+                let acknowledgement = Arc::new(Acknowledgement { positions, replay_capacity });
+                Some(TaggedAcknowledgement {
+                    validator,
+                    sequence,
+                    acknowledgement,
+                    tags: tags.clone(),
+                })
+            },
+        )
+    }
+}
