@@ -5,7 +5,7 @@ mod messages;
 use std::sync::Arc;
 
 use hinterland_dissemination::{self as data};
-use hinterland_types::{Block, EpochProof, NodeId, Role, SubmissionError};
+use hinterland_types::{Block, Chain, EpochProof, NodeId, Role, SubmissionError};
 
 use crate::activation::Activation;
 use crate::context::Context;
@@ -30,6 +30,27 @@ pub(crate) struct Components {
 }
 
 impl Components {
+    /// Returns whether `event` can change what the components do next. Most events concern only the data path,
+    /// and most votes complete no certificate.
+    pub fn must_advance(&self, chain: &Chain, event: &Event) -> bool {
+        match event {
+            Event::MessageReceived { message: Message::Data(_), .. }
+            | Event::BatchSubmitted { .. }
+            | Event::BatchesVerified(_) => false,
+            Event::MessageReceived { message: Message::Vote(vote), .. } => {
+                !self.leader.as_ref().is_some_and(|leader| {
+                    leader.suspects.is_empty()
+                        && leader.votes.is_inconclusive(
+                            chain,
+                            self.replica.certificates(),
+                            &vote.data,
+                        )
+                })
+            }
+            _ => true,
+        }
+    }
+
     pub fn handle_event(&mut self, context: &mut Context, event: Event) {
         let replica = &mut self.replica;
         match event {

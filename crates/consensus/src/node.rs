@@ -182,13 +182,8 @@ impl Node {
             loopback: VecDeque::new(),
             next_chain: None,
         };
-        // Most events concern only the data path, and change nothing that the components act on.
-        let mut must_advance = !matches!(
-            event,
-            Event::MessageReceived { message: Message::Data(_), .. }
-                | Event::BatchSubmitted { .. }
-                | Event::BatchesVerified(_)
-        ) || self.wake_at.is_some_and(|wake_at| wake_at <= now.monotonic);
+        let mut must_advance = self.components.must_advance(&self.chain, &event)
+            || self.wake_at.is_some_and(|wake_at| wake_at <= now.monotonic);
         context.output.wake_at = self.wake_at.filter(|_| !must_advance);
         self.components.handle_event(&mut context, event);
         let data_deadline = loop {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use hinterland_types::{Evidence, QuorumCertificate, ValidatorIndex, View, Vote, VoteData};
+use hinterland_types::{Chain, Evidence, QuorumCertificate, ValidatorIndex, View, Vote, VoteData};
 
 use super::collector::{SignatureCollector, Suspects};
 use crate::Instant;
@@ -77,6 +77,23 @@ impl VoteAggregator {
         });
         self.sets[index].collector.insert_share(voter, vote.share, suspects);
         None
+    }
+
+    /// Returns whether a further vote for `data` can neither complete a certificate nor split the votes.
+    pub fn is_inconclusive(
+        &self,
+        chain: &Chain,
+        certificates: &Certificates,
+        data: &VoteData,
+    ) -> bool {
+        let mut sets = self.sets.iter().filter(|set| set.data.view == data.view);
+        match (sets.next(), sets.next()) {
+            (Some(set), None) => {
+                set.data == *data && set.count_votes() + 1 < chain.quorum_threshold()
+            }
+            (None, _) => !is_needed(certificates, data),
+            _ => false,
+        }
     }
 
     pub fn has_voted(&self, voter: ValidatorIndex, view: View) -> bool {
