@@ -78,11 +78,6 @@ pub trait NodeHandle: Send + Sync {
         false
     }
 
-    /// Returns whether the node is an archive whose index lacks the trades of some blocks.
-    fn lacks_expired_trades(&self) -> bool {
-        false
-    }
-
     fn get_readiness(&self) -> NodeReadiness {
         NodeReadiness::default()
     }
@@ -143,8 +138,12 @@ impl Api {
 
     /// Opens the member index in `directory`, once, after [`Api::restore`]. Without it, statements
     /// and feeds read whole blocks.
-    pub fn open_indexer(&self, directory: &Path) -> Result<MemberIndexer, StorageError> {
-        MemberIndexer::open(self.state.clone(), directory)
+    pub fn open_indexer(
+        &self,
+        directory: &Path,
+        uploads_parts: bool,
+    ) -> Result<MemberIndexer, StorageError> {
+        MemberIndexer::open(self.state.clone(), directory, uploads_parts)
     }
 
     /// Limits the CPU time of all scans, and of the feeds of old blocks, together. Only the first call counts.

@@ -1,18 +1,20 @@
 //! The latest final result of every identity, however old.
 //!
-//! The trade index of an archive is that record. A producer on a chain with fewer than two archives,
-//! and an archive that has loaded a snapshot, add an [`IdentityRecord`] of the blocks in their log.
+//! The trade index drops expired entries, so an archive adds an [`IdentityRecord`] of its blocks. So does
+//! a producer on a chain with fewer than two archives.
 
 mod recorder;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_api_types::ErrorCode;
 use hinterland_ledger::LedgerView;
 use hinterland_storage::IdentityRecord;
 use hinterland_types::{
-    Height, IdentityDigest, IndexEntry, MIN_ARCHIVE_COUNT, NodeState, Role, Slot,
+    BlockState, Height, IdentityDigest, IndexEntry, MIN_ARCHIVE_COUNT, NodeState, QuarterHour,
+    Role, Slot,
 };
 
 pub use self::recorder::IdentityRecorder;
@@ -22,11 +24,11 @@ use crate::state::ServerState;
 /// The ledger retains a result for at least 1 h after the expiry slot of the block before it. An
 /// [`IdentityRecord`] whose expiry slot lags by less than this therefore lacks no result that the trade
 /// index has dropped. The ledger also refuses the identities that a node with this lag has not seen yet.
-const MAX_LAG: Duration = Duration::from_mins(30);
+const MAX_LAG: Duration = Duration::from_millis(2 * QuarterHour::LENGTH_MS);
 
 /// An [`IdentityRecord`] that matches the log.
 pub struct OpenRecord {
-    record: IdentityRecord,
+    record: Arc<IdentityRecord>,
     /// The expiry slot of a recorded block, or 0 while none is known. The log does not show it.
     expiry_slot: Slot,
     /// The height and the expiry slot of the view that the record is catching up with.
@@ -36,7 +38,7 @@ pub struct OpenRecord {
 impl ServerState {
     fn needs_identity_record(&self) -> bool {
         match self.node.get_status().role {
-            Role::Archive => self.node.lacks_expired_trades(),
+            Role::Archive => true,
             Role::Producer => {
                 self.epochs.get_chain().count_nodes(Role::Archive) < MIN_ARCHIVE_COUNT
             }
@@ -63,30 +65,77 @@ impl ServerState {
             let summary = format_args!("the latest block of {name} is over {MAX_LAG:?} old");
             return Err(self.explain_refusal(ErrorCode::Stalled, summary));
         }
-        let mut entries = Vec::new();
-        if self.needs_identity_record() {
-            let open_record = self.identity_record.read();
-            let recorded_slot = open_record.as_ref().map_or(Slot(0), |open| open.expiry_slot);
-            if self.measure_lag(recorded_slot, view.get_expiry_slot()) > MAX_LAG {
-                let height = open_record.as_ref().map(|open| open.record.get_height());
-                let message = format_args!(
-                    "{name} has recorded the identities of the blocks only up to height {}",
-                    height.unwrap_or_default()
-                );
-                return Err(ApiError::new(ErrorCode::StorageUnavailable, message));
-            }
-            entries
-                .extend(open_record.iter().flat_map(|open| open.record.find_entries(identities)));
-            entries.retain(|(_, entry)| entry.location.height() <= view.block().height);
-        } else if status.role != Role::Archive {
+        if !self.needs_identity_record() {
             let message = format_args!(
                 "{name} keeps no permanent record; ask an archive, or a producer if the chain has \
                  fewer than {MIN_ARCHIVE_COUNT} archives"
             );
             return Err(ApiError::new(ErrorCode::Pruned, message));
         }
-        entries.extend(view.find_entries(identities));
-        entries.sort_by_key(|(_, entry)| entry.location.height());
-        Ok(BTreeMap::from_iter(entries))
+        self.search_identities(view, identities)
+    }
+
+    /// Like [`Self::find_permanent_entries`], on a node with a record, whatever the age of `view`.
+    pub fn search_identities(
+        &self,
+        view: &LedgerView,
+        identities: &[IdentityDigest],
+    ) -> ApiResult<BTreeMap<usize, IndexEntry>> {
+        let mut entries = BTreeMap::from_iter(view.find_entries(identities));
+        // The trade index may have dropped the successor of an expired entry, and never that of another.
+        let is_latest = |entry: &IndexEntry| entry.delivery_start >= view.get_oldest_retained();
+        let indexes =
+            (0..identities.len()).filter(|index| !entries.get(index).is_some_and(is_latest));
+        let (indexes, identities): (Vec<_>, Vec<_>) = indexes.map(|i| (i, identities[i])).unzip();
+        for (index, entry) in self.search_record(view, &identities)? {
+            let latest = entries.entry(indexes[index]).or_insert(entry);
+            if entry.location.height() > latest.location.height() {
+                *latest = entry;
+            }
+        }
+        Ok(entries)
+    }
+
+    fn search_record(
+        &self,
+        view: &LedgerView,
+        identities: &[IdentityDigest],
+    ) -> ApiResult<Vec<(usize, IndexEntry)>> {
+        let (record, recorded_slot) = self.get_record().unzip();
+        if self.measure_lag(recorded_slot.unwrap_or(Slot(0)), view.get_expiry_slot()) > MAX_LAG {
+            let message = format_args!(
+                "{} has recorded the identities of the blocks only up to height {}",
+                self.get_status().name,
+                record.map_or(Height(0), |record| record.get_height())
+            );
+            return Err(ApiError::new(ErrorCode::StorageUnavailable, message));
+        }
+        let Some(record) = record else { return Ok(Vec::new()) };
+        let mut entries = record.find_entries(identities)?;
+        // The recorder closes the record before it removes blocks.
+        if !self.get_record().is_some_and(|(current, _)| Arc::ptr_eq(&current, &record)) {
+            return Err(ApiError::new(
+                ErrorCode::StorageUnavailable,
+                "the identity record is being rebuilt",
+            ));
+        }
+        entries.retain(|(_, entry)| entry.location.height() <= view.block().height);
+        Ok(entries)
+    }
+
+    /// Returns the open record and its expiry slot.
+    fn get_record(&self) -> Option<(Arc<IdentityRecord>, Slot)> {
+        self.identity_record.read().as_ref().map(|open| (open.record.clone(), open.expiry_slot))
+    }
+
+    /// Returns whether the record lacks a block that the node does not hold either.
+    pub fn has_skipped_blocks(&self) -> bool {
+        let record = self.get_record().map(|(record, _)| record);
+        let height = record.as_ref().map_or(Height(0), |record| record.get_height());
+        let ranges = self.blocks.get_store().get_block_map().list_ranges();
+        record.is_some_and(|record| !record.list_skipped_heights().is_empty())
+            || ranges
+                .iter()
+                .any(|(heights, state)| *heights.end() > height && *state != BlockState::Linked)
     }
 }

@@ -19,6 +19,6 @@ mod pruning;
 
 pub use budget::{DiskBudget, IndexBudget};
 pub use links::Fork;
-pub use machine::{History, HistoryAction, ImportedIndex, Observation, Repair};
+pub use machine::{History, HistoryAction, Observation, Repair};
 pub use map::{BlockMap, Link};
 pub use pruning::Retention;

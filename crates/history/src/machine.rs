@@ -27,15 +27,6 @@ pub struct Observation<'a> {
     /// No restart needs the blocks up to this height.
     pub covered_height: Height,
     pub disk: DiskBudget,
-    pub imported_index: Option<ImportedIndex>,
-}
-
-/// The trade index of an archive that has skipped blocks with a snapshot, which has no expired entry.
-#[derive(Debug, Clone, Copy)]
-pub struct ImportedIndex {
-    pub snapshot_height: Height,
-    /// The height of the latest checkpoint with every entry, or 0.
-    pub complete_height: Height,
 }
 
 /// The decision to take a step holds until the driver has taken it, so each may be repeated.
@@ -51,8 +42,6 @@ pub enum HistoryAction {
     Unprune,
     /// Sets [`BlockMap::deferred_height`].
     Defer(Height),
-    /// Returns to the last complete checkpoint, and applies the blocks up to the snapshot at the height.
-    RebuildIndex(Height),
 }
 
 /// Fetched blocks to store, after which the link applies.
@@ -120,7 +109,6 @@ impl History {
         let probe_height = self.find_probe_height(observation);
         actions.extend(self.poll_pruning(observation, probe_height.is_some()));
         actions.extend(self.poll_backfill(observation, anchors.into_keys(), probe_height));
-        actions.extend(select_index_action(observation));
         Ok(actions)
     }
 
@@ -236,12 +224,6 @@ impl History {
         let link = observation.blocks.create_link(first.height..=last.height);
         Ok(expected_id.map(|_| Repair { blocks, link }))
     }
-}
-
-fn select_index_action(observation: &Observation) -> Option<HistoryAction> {
-    let ImportedIndex { snapshot_height, complete_height } = observation.imported_index?;
-    let is_complete = observation.blocks.get_contiguous_height(complete_height) >= snapshot_height;
-    is_complete.then_some(HistoryAction::RebuildIndex(snapshot_height))
 }
 
 #[cfg(test)]

@@ -164,11 +164,15 @@ impl NodeConfig {
         self.node.role == Role::Archive
     }
 
+    /// Returns whether the node has objects outside its data directory.
+    pub(crate) fn has_external_objects(&self) -> bool {
+        self.history.object_store.as_ref().is_some_and(|store| !store.is_default_location())
+    }
+
     pub(crate) fn get_state_directory(&self) -> StateDirectory {
         StateDirectory {
             path: self.data_directory.join("state"),
             checkpoint_interval: self.history.checkpoint_interval_blocks,
-            keeps_expired: self.is_archive(),
         }
     }
 

@@ -161,10 +161,6 @@ impl NodeHandle for SharedHandle {
         self.health.get_history().holds_lost_blocks
     }
 
-    fn lacks_expired_trades(&self) -> bool {
-        self.health.get_imported_height().is_some()
-    }
-
     fn read_time(&self) -> Timestamp {
         self.health.read_time()
     }

@@ -7,11 +7,9 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use hinterland_consensus::{Event, SyncedBlock, select_verified_blocks};
-use hinterland_history::{
-    BlockMap, Fork, History, HistoryAction, ImportedIndex, Observation, Retention,
-};
+use hinterland_history::{BlockMap, Fork, History, HistoryAction, Observation, Retention};
 use hinterland_ledger::LedgerView;
-use hinterland_storage::{StateDirectory, StorageError, Store, StoreReader};
+use hinterland_storage::{StorageError, Store, StoreReader};
 use hinterland_types::{
     ArchivedHeights, BlockRef, Chain, Directory, EpochRegistry, Height, LostBlocks, NodeId, clock,
 };
@@ -127,12 +125,9 @@ pub(crate) struct HistoryThread {
     pub history: History,
     pub final_state: FinalState,
     pub log: StoreReader,
-    pub state: StateDirectory,
     pub epochs: EpochRegistry,
     pub covered_height: Arc<AtomicU64>,
     pub disk_meter: DiskMeter,
-    /// A cache, for the height of [`LocalHealth::get_imported_height`].
-    pub imported_index: Option<ImportedIndex>,
     pub started_at: Instant,
     /// Whether a [`Write::Repair`] is queued. A poll would then report the gap that it is closing.
     pub is_repairing: bool,
@@ -182,11 +177,6 @@ impl HistoryThread {
                     HistoryAction::Prune(height) => self.writes.push_write(Write::Prune(height)),
                     HistoryAction::Unprune => self.writes.push_write(Write::Unprune),
                     HistoryAction::Defer(height) => self.log.set_deferred_height(height),
-                    HistoryAction::RebuildIndex(height) => {
-                        let reason =
-                            format!("it has the blocks below its snapshot at height {height}");
-                        return Err(NodeError::RestartRequired { reason });
-                    }
                 }
             }
         }
@@ -228,14 +218,6 @@ impl HistoryThread {
     }
 
     fn poll_actions(&mut self) -> Result<Vec<HistoryAction>, NodeError> {
-        if let Some(snapshot_height) = self.health.get_imported_height()
-            && self.imported_index.is_none_or(|index| index.snapshot_height != snapshot_height)
-        {
-            self.imported_index = Some(ImportedIndex {
-                snapshot_height,
-                complete_height: self.state.find_complete_index_height()?,
-            });
-        }
         let blocks = self.log.get_block_map();
         let actions = self.run_step(&blocks, History::poll_actions)?;
         let missing_block_count = blocks.count_missing_blocks();
@@ -275,7 +257,6 @@ impl HistoryThread {
             lost_blocks: &self.final_state.lost_blocks,
             covered_height: Height(self.covered_height.load(Ordering::Relaxed)),
             disk,
-            imported_index: self.imported_index,
         };
         step(&mut self.history, &observation).map_err(|Fork { height }| NodeError::Fork { height })
     }

@@ -27,6 +27,9 @@ pub(crate) struct IndexThread {
     pub api: Api,
     pub directory: PathBuf,
     pub role: Role,
+    /// Whether the parts move to the object store. On the node's own disk they stay files, which a short
+    /// disk may delete.
+    pub uploads_parts: bool,
     pub health: Arc<LocalHealth>,
     pub stop: StopSignal,
 }
@@ -40,7 +43,7 @@ impl IndexThread {
             Role::Producer => PRODUCER_TIME_SHARE,
             Role::Validator | Role::Leader => return self.serve_without_index(),
         };
-        let mut indexer = match self.api.open_indexer(&self.directory) {
+        let mut indexer = match self.api.open_indexer(&self.directory, self.uploads_parts) {
             Ok(indexer) => indexer,
             Err(error) => return tracing::error!(%error, "cannot open the member index"),
         };

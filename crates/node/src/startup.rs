@@ -51,7 +51,6 @@ impl<'a> Startup<'a> {
         let Restored { chain, keys, mut store, contents, executor, checkpoints, finalized } =
             self.restore_state(scope).await?;
         let view = executor.get_view();
-        self.handle.health.set_imported_height(checkpoints.get_imported_height());
         self.registry.advance_to(chain.clone());
         let adopted = chain.adopt_network_delay(view.directory().settings());
         (self.chain, self.keys) = (adopted.map_or(chain, Arc::new), keys);

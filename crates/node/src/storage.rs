@@ -170,10 +170,7 @@ impl StorageThread {
                 .blocks
                 .iter()
                 .try_for_each(|finalized| self.store.append_finalized(finalized)),
-            Write::Snapshot(writer) => {
-                self.health.set_imported_height(writer.get_imported_height());
-                self.store.record_snapshot(writer.get_height())
-            }
+            Write::Snapshot(writer) => self.store.record_snapshot(writer.get_height()),
             Write::Link(_) | Write::Prune(_) | Write::Unprune | Write::Evict(_) => Ok(()),
             Write::Evidence(evidence) => self.store.append_evidence(evidence),
         }

@@ -19,6 +19,7 @@ use hinterland_types::{Height, Role, SafetyRecord};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::NodeError;
 use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
 use crate::disk_meter::DiskMeter;
 use crate::epoch_files::EpochWrite;
@@ -38,7 +39,6 @@ use crate::serving::SyncServer;
 use crate::startup::Startup;
 use crate::storage::{StorageThread, Write, WriteQueue};
 use crate::watermark::EpochWatermark;
-use crate::{NodeError, ObjectStoreConfig};
 
 /// Dropping it stops the tasks, and the threads that no queue of the protocol stops.
 pub(crate) struct Subsystems<'node, 'scope, 'env> {
@@ -185,16 +185,17 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
             api: api.clone(),
             directory: config.data_directory.join("members"),
             role: config.node.role,
+            uploads_parts: config.has_external_objects(),
             health: handle.health.clone(),
             stop: self.create_stop_signal(),
         };
         spawn_thread(self.scope, "member-index", move || indexing.run_indexer())?;
         let recorder = api.create_recorder(&config.data_directory.join("identities"));
         if matches!(config.node.role, Role::Producer | Role::Archive) {
-            let stop = self.create_stop_signal();
+            let (stop, is_archive) = (self.create_stop_signal(), config.is_archive());
             let (health, directory) = (handle.health.clone(), config.data_directory.clone());
             spawn_thread(self.scope, "identity-record", move || {
-                run_recorder(&recorder, &health, &directory, &stop)
+                run_recorder(&recorder, is_archive, &health, &directory, &stop)
             })?;
         }
         Ok(())
@@ -217,11 +218,9 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
             history: History::new(config.history.get_retention()),
             final_state: FinalState::new(view),
             log: store.create_reader(),
-            state: config.get_state_directory(),
             epochs: registry.clone(),
             covered_height: covered_height.clone(),
             disk_meter: DiskMeter::new(config.data_directory.clone()),
-            imported_index: None,
             is_repairing: false,
             started_at: Instant::now(),
             writes: self.writes.clone(),
@@ -260,11 +259,10 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         let Startup { config, registry, handle, .. } = self.node;
         let log = store.create_reader();
         let Some(objects) = log.get_objects().cloned() else { return Ok(()) };
-        let store_config = config.history.object_store.as_ref();
         let [first, second, third] = [(); 3].map(|()| ObjectThread {
             client: objects.get_client().clone(),
             epochs: registry.clone(),
-            shares_disk: store_config.is_none_or(ObjectStoreConfig::is_default_location),
+            shares_disk: !config.has_external_objects(),
             health: handle.health.clone(),
             inbox: self.inbox.clone(),
             stop: self.create_stop_signal(),

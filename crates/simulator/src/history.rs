@@ -47,8 +47,8 @@ impl Cluster {
                     Record::Prune(height)
                 }
                 HistoryAction::Unprune => Record::Unprune,
-                HistoryAction::Defer(_) | HistoryAction::RebuildIndex(_) => {
-                    unreachable!("a simulated disk is unlimited, and has no imported index")
+                HistoryAction::Defer(_) => {
+                    unreachable!("a simulated disk is unlimited")
                 }
             };
             self.hosts[index].disk.append_record(record);
@@ -108,7 +108,6 @@ impl Cluster {
             lost_blocks: view.lost_blocks(),
             covered_height: older_checkpoint.map_or(Height(0), |stored| stored.get_height()),
             disk: DiskBudget::UNLIMITED,
-            imported_index: None,
         };
         let result = step(&mut process.history, &observation);
         result.map_err(|Fork { height }| Violation::ForkReported { node: host.id.node, height })

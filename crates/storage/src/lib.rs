@@ -8,6 +8,7 @@ mod envelope;
 mod epochs;
 mod error;
 mod files;
+mod identities;
 mod index;
 mod log;
 mod member_index;
@@ -25,9 +26,8 @@ pub use archive::{
 pub use epochs::{load_epochs, read_last_epoch, rebuild_epoch_proof, store_epochs};
 pub use error::{StorageError, ignore_corruption};
 pub use files::{commit_file, sync_parent};
-pub use index::{
-    DiskTradeIndex, IdentityRecord, IndexFailure, create_trade_index, open_trade_index,
-};
+pub use identities::IdentityRecord;
+pub use index::{DiskTradeIndex, IndexFailure, create_trade_index, open_trade_index};
 pub use log::{
     DEFAULT_SEGMENT_LENGTH, Eviction, EvidenceSummary, Scrubber, Store, StoreContents, StoreReader,
     StoredInvalidBlock, check_log_formats,

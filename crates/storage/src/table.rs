@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -17,6 +18,13 @@ const MIN_WRITE_LENGTH: usize = 128 << 10;
 pub struct Extent {
     offset: u64,
     pub length: u32,
+}
+
+impl Extent {
+    /// Returns the bytes of the value in an object that has the table at `base`.
+    pub fn get_range(self, base: u64) -> Range<u64> {
+        base + self.offset..base + self.offset + u64::from(self.length)
+    }
 }
 
 pub struct TableWriter<K> {

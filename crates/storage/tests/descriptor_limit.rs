@@ -13,8 +13,7 @@ fn index_of_many_entries_is_built_with_few_file_descriptors() {
     setrlimit(Resource::Nofile, Rlimit { current: Some(128), maximum: Some(128) }).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let checkpoint_interval = 1.try_into().unwrap();
-    let state =
-        StateDirectory { path: directory.path().into(), checkpoint_interval, keeps_expired: false };
+    let state = StateDirectory { path: directory.path().into(), checkpoint_interval };
     let entries =
         Vec::from_iter((0..1_200_000).map(|leaf_index| create_index_entry(1, leaf_index)));
     let mut writer = SnapshotWriter::create(&state, Height(1)).unwrap();

@@ -335,30 +335,3 @@ fn second_open_of_a_directory_is_refused() {
     let result = DiskTradeIndex::open(directory.path(), Height(0));
     assert!(matches!(result, Err(StorageError::Locked { .. })));
 }
-
-/// An open defect. The filter of an archive has at least 6 bits for every trade of the chain.
-#[test]
-#[should_panic(expected = "the filter grows with the expired entries")]
-fn filter_of_an_archive_does_not_grow_with_its_expired_entries() {
-    let [small_length, large_length] = [1_000, 150_000].map(|entry_count| {
-        let directory = create_directory();
-        let mut index = open_index(&directory, 0);
-        index.set_keeps_expired(true);
-        for height in 1..=4 {
-            let identities = height * entry_count..(height + 1) * entry_count;
-            let entries =
-                Vec::from_iter(identities.map(|identity| create_entry(identity, height, 0)));
-            index.insert_entries(Height(height), &entries, QuarterHour(1));
-        }
-        drop(index);
-        // The next merge stores the filter that this start builds in memory.
-        let mut index = open_index(&directory, 4);
-        index.set_keeps_expired(true);
-        index.set_min_synced_entry_count(1);
-        insert_blocks(&index, 8);
-        let path = directory.path().join("filter");
-        wait_until(|| path.exists());
-        get_file_length(&path)
-    });
-    assert!(large_length < 2 * small_length, "the filter grows with the expired entries");
-}

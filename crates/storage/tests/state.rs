@@ -36,16 +36,11 @@ struct Node {
 }
 
 impl Node {
-    fn start(
-        chain: Arc<Chain>,
-        directory: TempDir,
-        checkpoint_interval: u32,
-        keeps_expired: bool,
-    ) -> Self {
+    fn start(chain: Arc<Chain>, directory: TempDir, checkpoint_interval: u32) -> Self {
         let store = open_store(&directory).0;
         let path = directory.path().join("state");
         let checkpoint_interval = NonZeroU32::new(checkpoint_interval).unwrap();
-        let state = StateDirectory { path, checkpoint_interval, keeps_expired };
+        let state = StateDirectory { path, checkpoint_interval };
         let reader = store.create_reader();
         let RestoredState { ledger, writer, .. } = state.restore_ledger(&chain, &reader).unwrap();
         let restored_height = ledger.get_view().block().height;
@@ -61,7 +56,7 @@ impl Node {
         let Self { chain, state, store, ledger, writer, directory, .. } = self;
         drop((store, ledger, writer));
         damage(list_paths(state.path.clone(), "").remove(0));
-        Self::start(chain, directory, state.checkpoint_interval.get(), state.keeps_expired)
+        Self::start(chain, directory, state.checkpoint_interval.get())
     }
 
     fn get_height(&self) -> Height {
@@ -148,14 +143,8 @@ fn build_chain(
     (1..=block_count).map(create_block).collect()
 }
 
-fn start_node(
-    fixture: &Fixture,
-    chain: &[FinalizedBlock],
-    checkpoint_interval: u32,
-    keeps_expired: bool,
-) -> Node {
-    let mut node =
-        Node::start(fixture.chain.clone(), create_directory(), checkpoint_interval, keeps_expired);
+fn start_node(fixture: &Fixture, chain: &[FinalizedBlock], checkpoint_interval: u32) -> Node {
+    let mut node = Node::start(fixture.chain.clone(), create_directory(), checkpoint_interval);
     chain.iter().for_each(|finalized| node.append_block(finalized));
     node
 }
@@ -165,7 +154,7 @@ fn nodes_with_different_restart_and_expiry_times_compute_the_same_roots() {
     for fixture in [&*FIXTURE, &*WITHOUT_OPERATORS] {
         let chain = create_chain(fixture, 40);
         for (checkpoint_interval, restart_interval) in [(1, 1), (2, 5), (3, 7), (8, 3), (100, 11)] {
-            let mut node = start_node(fixture, &[], checkpoint_interval, checkpoint_interval == 3);
+            let mut node = start_node(fixture, &[], checkpoint_interval);
             for (index, finalized) in chain.iter().enumerate() {
                 node.append_block(finalized);
                 if index % restart_interval == 0 {
@@ -199,8 +188,7 @@ fn damage_falls_back_to_the_journal_an_older_checkpoint_or_the_log() {
             (".entries", 1, 9),
             (".entries", 3, 0),
         ] {
-            let mut node =
-                start_node(fixture, &chain[..10], 1, false).restart(damage_last(suffix, count));
+            let mut node = start_node(fixture, &chain[..10], 1).restart(damage_last(suffix, count));
             assert_eq!(node.restored_height, Height(expected_height), "{count} of {suffix}");
             chain[10..].iter().for_each(|finalized| node.append_block(finalized));
         }
@@ -211,8 +199,8 @@ fn damage_falls_back_to_the_journal_an_older_checkpoint_or_the_log() {
 fn snapshot_survives_a_restart_only_once_it_is_committed_and_can_be_served_again() {
     for fixture in [&*FIXTURE, &*WITHOUT_OPERATORS] {
         let chain = create_chain(fixture, 24);
-        let peer = start_node(fixture, &chain[..20], 1, false);
-        let mut node = start_node(fixture, &chain[..3], 1, false);
+        let peer = start_node(fixture, &chain[..20], 1);
+        let mut node = start_node(fixture, &chain[..3], 1);
         drop(node.download_snapshot(&peer));
         node = node.restart(drop);
         assert_eq!(node.restored_height, Height(3));
@@ -232,7 +220,7 @@ fn snapshot_survives_a_restart_only_once_it_is_committed_and_can_be_served_again
 #[test]
 fn snapshot_reader_serves_a_journal_that_was_rewritten_since_its_last_read() {
     for fixture in [&*FIXTURE, &*WITHOUT_OPERATORS] {
-        let mut node = start_node(fixture, &create_chain(fixture, 20), 4, false);
+        let mut node = start_node(fixture, &create_chain(fixture, 20), 4);
         let reader = SnapshotReader::new(node.state.clone());
         let height = reader.read_manifest(Height(1)).unwrap().unwrap().0.header().height;
         let delivery_start = create_trades(height.0)[3].delivery_start;
@@ -249,22 +237,18 @@ fn snapshot_reader_serves_a_journal_that_was_rewritten_since_its_last_read() {
 }
 
 #[test]
-fn journal_stays_flat_except_on_an_archive_which_finds_expired_trades() {
+fn journal_stays_flat_once_trades_expire() {
     for (fixture, initial_count) in [(&*FIXTURE, 30 + HOLD_PERIOD), (&*WITHOUT_OPERATORS, 30)] {
         let block_count = initial_count as u64 + 48;
         let chain = create_chain(fixture, block_count);
         let oldest = create_trades(1)[0].to_identity();
-        for keeps_expired in [false, true] {
-            let mut node = start_node(fixture, &chain[..initial_count], 1, keeps_expired);
-            let earlier_bytes = node.count_journal_bytes();
-            chain[initial_count..].iter().for_each(|finalized| node.append_block(finalized));
-            assert_eq!(node.count_journal_bytes() > earlier_bytes, keeps_expired);
-            let node =
-                node.restart(|generation| fs::remove_dir_all(generation.join("index")).unwrap());
-            assert_eq!(node.restored_height, Height(block_count));
-            let status = node.ledger.get_view().find_trade(&oldest);
-            assert_eq!(matches!(status, TradeStatus::Final(_)), keeps_expired);
-        }
+        let mut node = start_node(fixture, &chain[..initial_count], 1);
+        let earlier_bytes = node.count_journal_bytes();
+        chain[initial_count..].iter().for_each(|finalized| node.append_block(finalized));
+        assert!(node.count_journal_bytes() <= earlier_bytes);
+        let node = node.restart(|generation| fs::remove_dir_all(generation.join("index")).unwrap());
+        assert_eq!(node.restored_height, Height(block_count));
+        assert!(!matches!(node.ledger.get_view().find_trade(&oldest), TradeStatus::Final(_)));
     }
 }
 
@@ -303,7 +287,7 @@ fn journal_restores_a_delivery_whose_entries_span_many_chunks() {
         };
         (0..BATCH_COUNTS[height as usize - 1]).map(create_batch).collect()
     });
-    let node = start_node(&FIXTURE, &chain, 4, false);
+    let node = start_node(&FIXTURE, &chain, 4);
     let node = node.restart(|generation| fs::remove_dir_all(generation.join("index")).unwrap());
     assert!(node.restored_height > Height(4), "restored_height is {}", node.restored_height);
     assert_eq!(node.get_height(), Height(8));
@@ -352,7 +336,7 @@ fn lookup_does_not_return_the_older_trade_of_a_reused_identity() {
 #[test]
 fn intact_checkpoint_that_the_chain_cannot_verify_is_an_error_and_is_kept() {
     let Node { state, store, ledger, writer, directory: _directory, .. } =
-        start_node(&FIXTURE, &create_chain(&FIXTURE, 3), 1, false);
+        start_node(&FIXTURE, &create_chain(&FIXTURE, 3), 1);
     drop((ledger, writer));
     let config = FixtureConfig { validator_count: 5, ..Default::default() };
     let other_chain = Fixture::new(&config).chain;
@@ -365,7 +349,7 @@ fn intact_checkpoint_that_the_chain_cannot_verify_is_an_error_and_is_kept() {
 #[test]
 fn snapshot_reader_serves_a_checkpoint_that_is_deleted_during_the_download() {
     let chain = create_chain(&FIXTURE, 6);
-    let mut node = start_node(&FIXTURE, &chain[..2], 1, false);
+    let mut node = start_node(&FIXTURE, &chain[..2], 1);
     let reader = SnapshotReader::new(node.state.clone());
     let read_chunk = |reader: &SnapshotReader, chunk_index| {
         reader.read_chunk(Height(2), ChunkId::State { chunk_index })
@@ -380,7 +364,7 @@ fn snapshot_reader_serves_a_checkpoint_that_is_deleted_during_the_download() {
 #[test]
 fn failed_write_of_the_trade_index_is_an_error_of_the_next_block() {
     let chain = create_chain(&FIXTURE, 1);
-    let mut node = start_node(&FIXTURE, &chain, 1, false);
+    let mut node = start_node(&FIXTURE, &chain, 1);
     let mut snapshot = SnapshotWriter::create(&node.state, Height(1)).unwrap();
     let index = snapshot.build_index().unwrap();
     let view = node.ledger.get_view();
@@ -416,7 +400,7 @@ fn index_of_a_replay_records_a_failed_write() {
 #[test]
 fn abandoned_snapshot_is_deleted_before_a_start_writes() {
     let chain = create_chain(&FIXTURE, 3);
-    let node = start_node(&FIXTURE, &chain, 1, false);
+    let node = start_node(&FIXTURE, &chain, 1);
     drop(node.download_snapshot(&node));
     let Node { state, store, ledger, writer, directory: _directory, .. } = node;
     drop((ledger, writer));
@@ -431,7 +415,7 @@ fn abandoned_snapshot_is_deleted_before_a_start_writes() {
 #[test]
 fn inspection_names_the_file_and_the_unknown_version_of_a_manifest_journal_or_index() {
     let chain = create_chain(&FIXTURE, 1);
-    let node = start_node(&FIXTURE, &chain, 1, false);
+    let node = start_node(&FIXTURE, &chain, 1);
     let append_length =
         |footer: Vec<u8>| [&footer[..], &(footer.len() as u32).to_le_bytes()].concat();
     let table = append_length(create_envelope(99, &()));
@@ -457,8 +441,8 @@ fn inspection_names_the_file_and_the_unknown_version_of_a_manifest_journal_or_in
 }
 
 #[test]
-fn inspection_covers_the_whole_journal_of_an_archive() {
-    let node = start_node(&FIXTURE, &create_chain(&FIXTURE, 1), 1, true);
+fn inspection_covers_the_whole_journal() {
+    let node = start_node(&FIXTURE, &create_chain(&FIXTURE, 1), 1);
     let generation = list_paths(node.state.path.clone(), "").remove(0);
     let first_path = list_paths(generation.clone(), ".entries").remove(0);
     for height in 2..1_100 {
@@ -472,37 +456,19 @@ fn inspection_covers_the_whole_journal_of_an_archive() {
 }
 
 #[test]
-fn archive_keeps_later_entries_after_a_snapshot_and_returns_to_its_own_state_with_a_complete_log() {
-    let chain = create_chain(&WITHOUT_OPERATORS, 70);
-    let peer = start_node(&WITHOUT_OPERATORS, &chain[..35], 1, false);
-    let mut node = start_node(&WITHOUT_OPERATORS, &chain[..5], 1, true);
-    let (writer, ledger, proof) = node.download_snapshot(&peer);
+fn generation_that_an_earlier_archive_has_imported_is_loaded() {
+    let chain = create_chain(&WITHOUT_OPERATORS, 40);
+    let mut node = start_node(&WITHOUT_OPERATORS, &chain[..5], 1);
+    let (writer, ledger, proof) =
+        node.download_snapshot(&start_node(&WITHOUT_OPERATORS, &chain[..35], 1));
     node.writer = writer.commit(ledger.get_view(), &proof).unwrap();
     node.ledger = ledger;
-    chain[35..].iter().for_each(|finalized| node.append_block(finalized));
-    let has_results = |node: &Node| {
-        let find_trade =
-            |height| node.ledger.get_view().find_trade(&create_trades(height)[0].to_identity());
-        [1, 10, 35, 40].map(|height| matches!(find_trade(height), TradeStatus::Final(_)))
-    };
     let mut node = node.restart(|first| {
-        fs::remove_dir_all(first.with_file_name("000002-imported/index")).unwrap()
+        fs::rename(first.with_file_name("000002"), first.with_file_name("000002-imported")).unwrap()
     });
-    assert_eq!(
-        (node.restored_height, node.writer.get_imported_height()),
-        (Height(70), Some(Height(35)))
-    );
-    assert_eq!(has_results(&node), [false, false, true, true]);
-
-    chain[5..35].iter().for_each(|finalized| node.store.append_finalized(finalized).unwrap());
-    node.store.sync().unwrap();
-    // An earlier start may have been killed while it deleted the generation.
-    let node = node.restart(|first| {
-        fs::remove_file(first.with_file_name("000002-imported/imported")).unwrap()
-    });
-    assert_eq!((node.restored_height, node.writer.get_imported_height()), (Height(5), None));
-    assert_eq!((node.get_height(), has_results(&node)), (Height(70), [true; 4]));
-    assert_eq!(list_paths(node.state.path.clone(), "").len(), 1);
+    assert_eq!(node.restored_height, Height(35));
+    chain[35..].iter().for_each(|finalized| node.append_block(finalized));
+    assert_eq!(node.restart(|_| {}).restored_height, Height(40));
 }
 
 #[test]
@@ -510,7 +476,7 @@ fn abandoned_blocks_checkpoints_and_index_entries_are_set_aside() {
     let chain = create_chain(&FIXTURE, 30);
     let restored = FIXTURE.restore(chain[19].block.to_ref(), Epoch(100)).chain;
     for segment_length in [20_000, 200_000, DEFAULT_SEGMENT_LENGTH] {
-        let mut node = start_node(&FIXTURE, &[], 2, true);
+        let mut node = start_node(&FIXTURE, &[], 2);
         node.store.set_segment_length(segment_length);
         let record = create_safety_record(&chain[29]);
         chain[..29].iter().for_each(|finalized| node.append_block(finalized));
@@ -534,5 +500,52 @@ fn abandoned_blocks_checkpoints_and_index_entries_are_set_aside() {
         assert_eq!(list_paths(abandoned.clone(), ".checkpoint").len(), 2);
         let reader = Store::open(&abandoned, get_chain_id(), NODE).unwrap().0.create_reader();
         assert_eq!(reader.get_contiguous_height(Height(20)), Height(29));
+    }
+}
+
+#[test]
+fn empty_directory_starts_from_the_latest_intact_checkpoint_of_the_objects() {
+    let (chain, store_directory) = (create_chain(&FIXTURE, 12), create_directory());
+    let open_archive = |directory: &TempDir| {
+        let objects = Arc::new(mount_directory(directory, &store_directory, &FIXTURE.chain));
+        let opened =
+            Store::open_with_objects(directory.path(), get_chain_id(), NODE, Some(objects.clone()));
+        (opened.unwrap().0, objects)
+    };
+    let Node { chain: genesis, state, store, ledger, writer, restored_height, directory } =
+        start_node(&FIXTURE, &[], 1);
+    drop(store);
+    let (mut store, objects) = open_archive(&directory);
+    store.set_segment_length(2);
+    let mut blocks =
+        BlockUploader::new(objects.clone(), store.create_reader(), directory.path().into());
+    let mut checkpoints = CheckpointUploader::new(objects, state.clone());
+    let mut node =
+        Node { chain: genesis, state, store, ledger, writer, restored_height, directory };
+    let list_parts =
+        || list_files_recursively(&store_directory.path().join("archive/checkpoint-parts"));
+    for finalized in &chain {
+        node.append_block(finalized);
+        while blocks.upload_blocks(|| FIXTURE.chain.clone()).unwrap() {}
+        checkpoints.upload_checkpoint(&FIXTURE.chain).unwrap();
+    }
+    // Each block has added a file to the journal, and three checkpoints remain.
+    assert_eq!(list_parts().len(), 12 + 3);
+
+    let generation = list_paths(node.state.path.clone(), "").remove(0);
+    for expected_height in [12, 11, 10, 0] {
+        let directory = create_directory();
+        let (store, objects) = open_archive(&directory);
+        let state = StateDirectory { path: directory.path().join("state"), ..node.state.clone() };
+        download_checkpoint(&objects, &state, &FIXTURE.chain, 0).unwrap();
+        let restored = state.restore_ledger(&FIXTURE.chain, &store.create_reader()).unwrap();
+        let view = restored.ledger.get_view();
+        assert_eq!(view.block().height, Height(expected_height));
+        let status = view.find_trade(&create_trades(9)[0].to_identity());
+        assert_eq!(matches!(status, TradeStatus::Final(_)), expected_height > 0);
+        let name = format!("{expected_height:012}-{expected_height:012}-000000.entries");
+        let content = fs::read(generation.join(name)).ok();
+        let damaged = list_parts().into_iter().filter(|path| fs::read(path).ok() == content);
+        damaged.for_each(|path| flip_bit(&path, 20));
     }
 }

@@ -16,8 +16,13 @@ pub struct MemberIndexer {
 }
 
 impl MemberIndexer {
-    pub(crate) fn open(state: Arc<ServerState>, directory: &Path) -> Result<Self, StorageError> {
-        let index = Arc::new(MemberIndex::open(directory, state.blocks.get_store())?);
+    pub(crate) fn open(
+        state: Arc<ServerState>,
+        directory: &Path,
+        uploads_parts: bool,
+    ) -> Result<Self, StorageError> {
+        let index =
+            Arc::new(MemberIndex::open(directory, state.blocks.get_store(), uploads_parts)?);
         assert!(state.blocks.member_index.set(index.clone()).is_ok(), "a server has one indexer");
         Ok(Self { state, index, last_height: Height(0) })
     }

@@ -145,10 +145,11 @@ impl MemberReader {
     fn find_part(&mut self, blocks: &BlockSource, height: Height) -> Option<&mut MemberPart> {
         blocks.check_link(height).ok()?;
         if !self.part.as_ref().is_some_and(|(part, _)| part.contains(height)) {
-            self.part = None;
-            let part = blocks.member_index.get()?.find_part(self.participant_index, height)?;
+            let previous = self.part.take().map(|(part, _)| part);
+            let index = blocks.member_index.get()?;
+            let part = index.find_part(self.participant_index, height, previous)?;
             charge_disk_read(BYTES_PER_HEADER + part.count_bytes());
-            let reservation = Connection::get_current().reserve_memory(part.count_bytes());
+            let reservation = Connection::get_current().reserve_memory(part.count_held_bytes());
             self.part = Some((part, reservation));
         }
         self.part.as_mut().map(|(part, _)| part)

@@ -11,7 +11,8 @@ use hinterland_api_types::{
 };
 use hinterland_ledger::{LedgerView, TradeStatus};
 use hinterland_types::{
-    Confirmation, Height, Name, Outcome, Receipt, ResultLocation, ResultRef, TradeIdentity, encode,
+    Confirmation, Height, Name, Outcome, Receipt, ResultLocation, ResultRef, Role, TradeIdentity,
+    encode,
 };
 
 use super::{SharedState, create_binary_response};
@@ -39,13 +40,13 @@ pub async fn get_trade(
     let seller = path.parse("seller")?;
     let trade_id = query.trade_id.map_or_else(|| path.parse("trade_id"), Ok)?;
     let identity = TradeIdentity { buyer, seller, trade_id };
-    let (view, status) = find_trade_status(&state, &caller, &identity, query.min_height).await?;
+    let (view, mut status) =
+        find_trade_status(&state, &caller, &identity, query.min_height).await?;
+    if matches!(status, TradeStatus::Unknown) && state.node.get_status().role == Role::Archive {
+        status = find_recorded_status(&state, view.clone(), &identity).await?;
+    }
     let height = view.block().height;
     let mut response = match status {
-        TradeStatus::Unknown if state.node.lacks_expired_trades() => {
-            let location = find_recorded_result(&state, view.clone(), &identity).await?;
-            create_final_response(height, &identity, state.blocks.load_receipt(location).await?)?
-        }
         TradeStatus::Unknown => {
             let message =
                 format!("trade {identity} has no confirmation or result at height {height}");
@@ -113,20 +114,27 @@ async fn find_trade_status(
     }
 }
 
-/// Searches the identity record of an archive that has skipped blocks. An absence proves nothing there,
-/// and clients would take it as final, so it is an error.
-async fn find_recorded_result(
+/// Searches the identity record of an archive. Clients take an absence as final, so that is an error if
+/// the archive has skipped blocks.
+async fn find_recorded_status(
     state: &Arc<ServerState>,
     view: LedgerView,
     identity: &TradeIdentity,
-) -> ApiResult<ResultLocation> {
+) -> ApiResult<TradeStatus> {
     let (shared_state, digest) = (state.clone(), identity.compute_digest());
-    let find_entries = move || shared_state.find_permanent_entries(&view, &[digest]);
-    let entry = state.blocks.lookups.run_task(find_entries).await?.into_values().next();
-    entry.map(|entry| entry.location).ok_or_else(|| {
-        let message = format!("the archive lacks blocks that may hold trade {identity}");
-        ApiError::new(ErrorCode::StorageUnavailable, message)
-    })
+    let find_entry = move || {
+        let has_skipped_blocks = shared_state.has_skipped_blocks();
+        let entry = shared_state.search_identities(&view, &[digest])?.into_values().next();
+        Ok((entry, has_skipped_blocks))
+    };
+    match state.blocks.lookups.run_task(find_entry).await? {
+        (Some(entry), _) => Ok(TradeStatus::Final(entry.location)),
+        (None, false) => Ok(TradeStatus::Unknown),
+        (None, true) => {
+            let message = format!("the archive lacks blocks that may hold trade {identity}");
+            Err(ApiError::new(ErrorCode::StorageUnavailable, message))
+        }
+    }
 }
 
 fn create_final_response(

@@ -41,7 +41,6 @@ pub struct MockNode {
     /// Makes `encode_metrics` panic.
     pub has_defect: AtomicBool,
     pub is_first_scrub_pending: AtomicBool,
-    pub lacks_expired_trades: AtomicBool,
     accepted_batches: mpsc::UnboundedSender<Arc<Batch>>,
 }
 
@@ -61,10 +60,6 @@ impl NodeHandle for MockNode {
     fn encode_metrics(&self) -> String {
         assert!(!self.has_defect.load(Ordering::Relaxed), "has_defect is set");
         METRICS.to_owned()
-    }
-
-    fn lacks_expired_trades(&self) -> bool {
-        self.lacks_expired_trades.load(Ordering::Relaxed)
     }
 
     fn is_first_scrub_pending(&self) -> bool {
@@ -134,7 +129,6 @@ impl TestServer {
             corrected_time: Mutex::default(),
             has_defect: false.into(),
             is_first_scrub_pending: false.into(),
-            lacks_expired_trades: false.into(),
             accepted_batches: sender,
         });
         let api = Api::new(EpochRegistry::new(chain.clone()), node.clone(), config).unwrap();

@@ -186,7 +186,7 @@ async fn statement_ignores_missing_blocks_after_its_trading_window() {
 async fn blocks_below_a_snapshot_are_absent_until_the_gap_is_closed() {
     let mut server = TestServer::start().await;
     let directory = tempfile::tempdir().unwrap();
-    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    let mut indexer = server.api.open_indexer(directory.path(), false).unwrap();
     server.confirm_trade("exchange", "a");
     while indexer.index_next_block().unwrap() {}
     let skipped_blocks = [(); 2].map(|()| server.execute_block(&[]).0);

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use futures_util::future::join_all;
 use hinterland_api::{MemberIndexer, Rate};
 use hinterland_api_types::*;
+use hinterland_objects::ObjectClient;
+use hinterland_storage::{Store, mount_objects};
 use hinterland_types::*;
 use serde_json::{Value, json};
 
@@ -135,7 +137,7 @@ async fn reads_are_the_same_from_blocks_memory_files_and_damaged_files() {
     add_blocks(&mut server, "a");
     add_blocks(&mut server, "b");
     let expected = read_all(&server).await;
-    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    let mut indexer = server.api.open_indexer(directory.path(), false).unwrap();
     assert!(indexer.is_requested());
     for _ in 0..3 {
         assert!(indexer.index_next_block().unwrap());
@@ -165,7 +167,7 @@ async fn reads_are_the_same_from_blocks_memory_files_and_damaged_files() {
 async fn file_with_the_content_of_another_range_hides_no_result() {
     let mut server = start_server().await;
     let directory = tempfile::tempdir().unwrap();
-    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    let mut indexer = server.api.open_indexer(directory.path(), false).unwrap();
     (0..4).for_each(|_| drop(server.finalize_block(&[])));
     assert_eq!(index_blocks(&mut indexer), 4);
     indexer.flush_index().unwrap();
@@ -188,7 +190,7 @@ async fn index_is_kept_only_for_the_blocks_that_it_was_built_from() {
         let mut server = start_server().await;
         add_blocks(&mut server, prefix);
         let expected = read_all(&server).await;
-        let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+        let mut indexer = server.api.open_indexer(directory.path(), false).unwrap();
         assert!(read_all(&server).await == expected);
         assert_eq!(index_blocks(&mut indexer), expected_count);
         indexer.flush_index().unwrap();
@@ -199,7 +201,7 @@ async fn index_is_kept_only_for_the_blocks_that_it_was_built_from() {
 async fn reads_are_the_same_after_a_short_disk_has_deleted_the_parts() {
     let mut server = start_server().await;
     let directory = tempfile::tempdir().unwrap();
-    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    let mut indexer = server.api.open_indexer(directory.path(), false).unwrap();
     for prefix in ["a", "b"] {
         add_blocks(&mut server, prefix);
         assert_eq!(index_blocks(&mut indexer), 4);
@@ -219,7 +221,7 @@ async fn reads_are_the_same_after_a_short_disk_has_deleted_the_parts() {
 async fn part_does_not_show_that_unlinked_heights_hold_no_result() {
     let mut server = start_server().await;
     let directory = tempfile::tempdir().unwrap();
-    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    let mut indexer = server.api.open_indexer(directory.path(), false).unwrap();
     (0..4).for_each(|_| drop(server.finalize_block(&[])));
     assert_eq!(index_blocks(&mut indexer), 4);
     server.store.record_snapshot(Height(5)).unwrap();
@@ -236,7 +238,7 @@ async fn part_does_not_show_that_unlinked_heights_hold_no_result() {
 async fn part_is_deleted_once_all_its_blocks_are_pruned() {
     let mut server = start_server().await;
     let directory = tempfile::tempdir().unwrap();
-    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    let mut indexer = server.api.open_indexer(directory.path(), false).unwrap();
     for prefix in ["a", "b"] {
         add_blocks(&mut server, prefix);
         assert_eq!(index_blocks(&mut indexer), 4);
@@ -263,5 +265,38 @@ async fn queued_statements_outlast_the_read_timeout() {
     let expected = server.get(path, "auditor").await.body;
     for answer in join_all((0..200).map(|_| server.get(path, "auditor"))).await {
         assert_eq!((answer.status, &answer.body), (200, &expected));
+    }
+}
+
+#[tokio::test]
+async fn reads_are_the_same_from_objects_and_damaged_objects() {
+    let config = create_config(|limits| limits.max_cache_bytes = 0);
+    let mut server = TestServer::start_on_fixture(Default::default(), config).await;
+    let [data, store, directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let (chain, node) = (server.fixture.chain.clone(), NodeId::new(Role::Archive, 0));
+    let client = ObjectClient::new(&Default::default(), store.path(), "a").unwrap();
+    let objects = Some(mount_objects(client, data.path(), &chain).unwrap().into());
+    server.store = Store::open_with_objects(data.path(), chain.id(), node, objects).unwrap().0;
+    server.restore();
+    add_blocks(&mut server, "a");
+    add_blocks(&mut server, "b");
+    let expected = read_all(&server).await;
+    let mut indexer = server.api.open_indexer(directory.path(), true).unwrap();
+    for percent in [0, 50, 0] {
+        // Each block becomes a part, so that reads fetch several at once.
+        let mut block_count = 0;
+        while indexer.index_next_block().unwrap() {
+            indexer.flush_index().unwrap();
+            block_count += 1;
+        }
+        assert!(block_count > 0, "no part is rebuilt before the damage at {percent}%");
+        while indexer.remove_oldest_part().unwrap() {}
+        assert!(read_all(&server).await == expected && !indexer.is_requested());
+        for path in list_files(&store.path().join("a/members/0000000")) {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes.truncate(bytes.len() * percent / 100);
+            fs::write(path, bytes).unwrap();
+        }
+        assert!(read_all(&server).await == expected, "the objects end at {percent}%");
     }
 }

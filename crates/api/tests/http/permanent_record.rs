@@ -124,7 +124,6 @@ async fn record_does_not_skip_a_block_that_is_still_missing() {
 async fn archive_finds_an_expired_trade_below_lost_blocks() {
     let mut server = start_server(2).await;
     server.node.status.lock().unwrap().role = Role::Archive;
-    server.node.lacks_expired_trades.store(true, std::sync::atomic::Ordering::Relaxed);
     let previous_block_id = server.confirm_trade("exchange", "old").id();
     let batch = server.sign_batch("exchange", vec![server.fixture.create_trade("lost", 0, 1)]);
     server.execute_block(&[batch]);
@@ -170,7 +169,7 @@ async fn result_in_a_lost_block_is_omitted_although_the_index_has_it() {
 async fn record_is_deleted_on_a_producer_of_a_chain_with_two_archives() {
     let server = start_server(2).await;
     let directory = server.directory.path().join("identities");
-    drop(hinterland_storage::IdentityRecord::open(&directory, Height(0)).unwrap());
+    drop(hinterland_storage::IdentityRecord::open(&directory, None).unwrap());
     run_recorder(&server.api.create_recorder(&directory));
     assert!(!directory.exists());
 }

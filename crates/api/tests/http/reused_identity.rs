@@ -73,7 +73,7 @@ async fn search_finds_the_final_results_in_the_log_and_in_the_member_index() {
         Batch::sign_with_intent(chain, &member_keys[&signer], content, Intent::Withdraw);
     server.finalize_block(&[withdrawal.into()]);
     let directory = tempfile::tempdir().unwrap();
-    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    let mut indexer = server.api.open_indexer(directory.path(), false).unwrap();
     for _ in 0..3 {
         for subject in ["utility-000", "utility-001", "exchange", "auditor"] {
             assert_eq!(search_blocks(&server, subject).await, [43, 40, 19, 18, 1], "{subject}");

@@ -68,7 +68,7 @@ async fn pages_hash_to_the_proven_heads_with_and_without_the_member_index() {
     assert_eq!(compute_heads(&server, height).await, proof.heads[..2]);
 
     let directory = tempfile::tempdir().unwrap();
-    let mut indexer = server.api.open_indexer(directory.path()).unwrap();
+    let mut indexer = server.api.open_indexer(directory.path(), false).unwrap();
     compute_heads(&server, height).await;
     while indexer.index_next_block().unwrap() {}
     assert_eq!(compute_heads(&server, height).await, proof.heads[..2]);

@@ -50,11 +50,8 @@ pub fn replay_from_checkpoint(
     // A node's data directory is not taken for a checkpoint, since the node may not have replayed it.
     let directory = &directory.join("replay");
     create_private_directory(directory)?;
-    let state = StateDirectory {
-        path: directory.join("state"),
-        checkpoint_interval: CHECKPOINT_INTERVAL,
-        keeps_expired: false,
-    };
+    let state =
+        StateDirectory { path: directory.join("state"), checkpoint_interval: CHECKPOINT_INTERVAL };
     let chain = Arc::new(load_epochs(directory, chain)?);
     let RestoredState { mut ledger, mut writer, .. } = state.restore_without_log(&chain)?;
     let mut stored_epoch = chain.epoch();

@@ -135,12 +135,15 @@ fn export_holds_every_block_before_lost_ones_and_fails() {
 }
 
 #[test]
-fn archive_returns_to_its_index_although_an_older_block_is_lost() {
+fn archive_completes_its_identity_record_although_an_older_block_is_lost() {
     let (workspace, _) = start_devnet("--archives 2");
     // Only the archives then hold the first blocks, and their checkpoints are above those.
     workspace.wait_for_deletions(3);
     workspace.wait_for_eviction("archive-0");
     workspace.wait_for_eviction("archive-1");
+    // A start records the identities of all blocks at once.
+    workspace.restart_network(|| {});
+    workspace.wait_for_blocks(20);
     let workspace = lose_blocks_of_running_nodes(workspace);
     for directory in ["net/data/archive-0", "net/data/archive-1", "newest/archive-1"] {
         fs::remove_file(&workspace.list_packs(directory)[0]).unwrap();
@@ -155,26 +158,31 @@ fn archive_returns_to_its_index_although_an_older_block_is_lost() {
 
 #[test]
 fn archive_stops_on_a_signal_during_its_restart() {
-    let (workspace, _) = lose_blocks();
+    let (workspace, _) = start_devnet("--archives 1");
     let node = workspace.get_node("archive-0");
     let mut config = NodeConfig::load(&node.config_file).unwrap();
     let genesis = fs::read(&config.genesis_file).unwrap();
     config.genesis_file = workspace.resolve_path("genesis-copy.json");
     fs::write(&config.genesis_file, &genesis).unwrap();
     config.save(&node.config_file).unwrap();
-    start_restored_nodes(&workspace, "archive-0 archive-1");
+    drop(workspace.restart_node("archive-0", &|_| {}));
+    workspace.wait_until_status_passes();
     // The restart blocks at this FIFO.
     fs::remove_file(&config.genesis_file).unwrap();
     assert!(Command::new("mkfifo").arg(&config.genesis_file).status().unwrap().success());
-    install_newest_archive(&workspace);
+    let objects = node.data_directory.join("objects/archive-0");
+    fs::rename(objects, workspace.resolve_path("moved-objects")).unwrap();
     let has_logged = |text| fs::read_to_string(&node.log_file).unwrap().find(text);
     wait_for_value("the restart", || has_logged("the archive restarts"));
     fs::write(&node.log_file, "").unwrap();
-    let (sender, receiver) = mpsc::channel();
+    let (genesis_file, (sender, receiver)) = (config.genesis_file.clone(), mpsc::channel());
     thread::spawn(move || sender.send(fs::File::options().write(true).open(config.genesis_file)));
     let mut fifo = wait_for_value("a reader of the FIFO", || receiver.try_recv().ok()).unwrap();
     workspace.signal_node("archive-0", Signal::SIGTERM);
     wait_for_value("the receipt of the signal", || has_logged("stopping on SIGTERM"));
+    // The restart reads the file more than once.
+    fs::remove_file(&genesis_file).unwrap();
+    fs::write(&genesis_file, &genesis).unwrap();
     fifo.write_all(&genesis).unwrap();
     drop(fifo);
     wait_for_value("an exit", || {

@@ -185,3 +185,28 @@ fn terms_beyond_the_horizon_and_the_share_of_tombstones_never_settle_after_their
     // The ledger has no tombstone, so only the permanent record has refused the row.
     assert_eq!(chain.submit("exchange --allow-id-reuse old.csv", 0).list_results(), ["settled"]);
 }
+
+#[test]
+fn archive_finds_an_expired_trade_after_the_loss_of_everything_but_its_objects() {
+    let chain = OldChain::start(1);
+    let workspace = &chain.workspace;
+    chain.write_rows("old.csv", [("a", -8)]);
+    chain.run_in_past(&format!("{SUBMIT} exchange old.csv"), 0);
+    chain.free_old_ids();
+    let read_status = |trade_id| {
+        let path = format!("/v1/trades/utility-000/utility-001/{trade_id}");
+        wait_for_value("an answer", || {
+            workspace.send_read("archive-0", &path).filter(|(s, _)| *s != 503)
+        })
+        .0
+    };
+    assert_eq!(["a", "absent"].map(read_status), [200, 404]);
+    drop(workspace.restart_node("archive-0", &|directory| {
+        let moved = workspace.resolve_path("objects");
+        std::fs::rename(directory.join("objects"), &moved).unwrap();
+        std::fs::remove_dir_all(directory).unwrap();
+        std::fs::create_dir(directory).unwrap();
+        std::fs::rename(moved, directory.join("objects")).unwrap();
+    }));
+    assert_eq!(["a", "absent"].map(read_status), [200, 404]);
+}

@@ -51,7 +51,6 @@ struct Node {
     headers: BTreeMap<Height, BlockHeader>,
     lost_blocks: Vec<LostBlocks>,
     disk: DiskBudget,
-    imported_index: Option<ImportedIndex>,
     now: Instant,
 }
 
@@ -69,7 +68,6 @@ impl Node {
             headers: BTreeMap::new(),
             lost_blocks: Vec::new(),
             disk: DiskBudget::UNLIMITED,
-            imported_index: None,
             now: Instant::default(),
         };
         node.store_blocks(old_blocks);
@@ -100,7 +98,6 @@ impl Node {
             lost_blocks: &self.lost_blocks,
             covered_height: Height(95),
             disk: self.disk,
-            imported_index: self.imported_index,
         };
         step(&mut self.history, &observation)
     }
@@ -113,14 +110,8 @@ impl Node {
         Ok(())
     }
 
-    /// Polls each second, with peers that hold `CHAIN` at the heights that satisfy `is_held`. Returns the
-    /// actions on the index.
-    fn run_polls(
-        &mut self,
-        count: u32,
-        is_held: impl Fn(u64) -> bool,
-    ) -> Result<Vec<HistoryAction>, Fork> {
-        let mut index_actions = Vec::new();
+    /// Polls each second, with peers that hold `CHAIN` at the heights that satisfy `is_held`.
+    fn run_polls(&mut self, count: u32, is_held: impl Fn(u64) -> bool) -> Result<(), Fork> {
         for _ in 0..count {
             self.now = self.now + Duration::from_secs(1);
             for action in self.run_step(History::poll_actions)? {
@@ -139,11 +130,10 @@ impl Node {
                     }
                     HistoryAction::Unprune => self.blocks.pruned_height = Height(0),
                     HistoryAction::Defer(height) => self.blocks.deferred_height = height,
-                    action => index_actions.push(action),
                 }
             }
         }
-        Ok(index_actions)
+        Ok(())
     }
 
     fn record_statement(&mut self, archive_index: u16, height: u64) {
@@ -234,16 +224,13 @@ fn declaration_links_only_the_blocks_below_its_id() {
 #[test]
 fn backfill_continues_below_a_declaration_and_fetches_lost_blocks_that_return() {
     let mut node = Node::after_snapshot(&[], None);
-    let snapshot_height = Height(100);
-    node.imported_index = Some(ImportedIndex { snapshot_height, complete_height: Height(0) });
     let is_held = |height| !(21..=40).contains(&height);
-    assert_eq!(node.run_polls(60, is_held), Ok(Vec::new()));
+    assert_eq!(node.run_polls(60, is_held), Ok(()));
     assert_eq!(node.list_states(), [(40, Missing), (100, Linked)]);
     node.declare_lost(21, 40, CHAIN[19].block.id());
-    assert_eq!(node.run_polls(60, is_held), Ok(Vec::new()));
+    assert_eq!(node.run_polls(60, is_held), Ok(()));
     assert_eq!(node.list_states(), [(20, Linked), (40, Lost), (100, Linked)]);
-    let actions = node.run_polls(60, |_| true).unwrap();
-    assert_eq!(actions.last(), Some(&HistoryAction::RebuildIndex(snapshot_height)));
+    assert_eq!(node.run_polls(60, |_| true), Ok(()));
     assert_eq!(node.list_states(), [(100, Linked)]);
 }
 
@@ -377,4 +364,20 @@ fn member_index_is_deleted_before_the_backfill_stops() {
     assert!(budgets.iter().all(DiskBudget::permits_expired_blocks));
     // The space that a merge needs is not spare.
     assert!(!create_budget(14, 40, 5).permits_retained_blocks());
+}
+
+#[test]
+fn archives_on_one_object_store_release_no_block() {
+    let mut node = Node::after_snapshot(&CHAIN[..99], Some(10));
+    node.run_polls(1, |_| true).unwrap();
+    for (store_ids, expected_height) in [([7, 7], 0), ([7, 8], 50)] {
+        for (index, store_id) in (0..).zip(store_ids) {
+            let heights =
+                ArchivedHeights { last_height: Height(50), store_id, ..Default::default() };
+            node.history.record_statement(NodeId::new(Role::Archive, index), heights, node.now);
+        }
+        node.run_polls(1, |_| true).unwrap();
+        assert_eq!(node.blocks.pruned_height, Height(expected_height));
+        assert_eq!(node.history.has_shared_store(), expected_height == 0);
+    }
 }

@@ -1,11 +1,11 @@
 //! What the threads of this node record about its disk, its clock and its keys.
 
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use hinterland_history::DiskBudget;
-use hinterland_types::{Height, Timestamp};
+use hinterland_types::Timestamp;
 
 use super::objects::ObjectHealth;
 use crate::signing_state::SigningState;
@@ -18,8 +18,6 @@ pub(crate) struct LocalHealth {
     clock_correction_ms: AtomicI64,
     signing_state: Mutex<SigningState>,
     has_scrubbed: AtomicBool,
-    /// The height of the snapshot from which the state of an archive descends, or 0.
-    imported_height: AtomicU64,
     disk: Mutex<Disk>,
     history: Mutex<HistoryHealth>,
     objects: Mutex<ObjectHealth>,
@@ -95,14 +93,6 @@ impl LocalHealth {
 
     pub fn get_history(&self) -> HistoryHealth {
         *self.history.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub fn set_imported_height(&self, height: Option<Height>) {
-        self.imported_height.store(height.unwrap_or_default().0, Ordering::Release);
-    }
-
-    pub fn get_imported_height(&self) -> Option<Height> {
-        Some(Height(self.imported_height.load(Ordering::Acquire))).filter(|height| height.0 > 0)
     }
 
     pub fn lock_objects(&self) -> MutexGuard<'_, ObjectHealth> {

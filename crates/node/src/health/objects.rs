@@ -11,6 +11,7 @@ pub(crate) enum ObjectTask {
     BlockUpload,
     Scrub,
     CheckpointUpload,
+    IdentityRecord,
 }
 
 #[derive(Default)]

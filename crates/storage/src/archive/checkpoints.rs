@@ -101,6 +101,9 @@ impl CheckpointUploader {
         let Some(checkpoint) = self.upload_files(&files)? else { return Ok(()) };
         let sequence = roots.last().map_or(0, |root| root.sequence) + 1;
         RootId::write_value(&client, ROOT_DIRECTORY, sequence, &checkpoint)?;
+        if self.last_height == Height(0) {
+            tracing::info!(height = %checkpoint.block.height, "uploaded the first checkpoint since the start");
+        }
         self.last_height = checkpoint.block.height;
         self.uploaded_files = checkpoint.iter_files().cloned().collect();
         let used_files = kept.iter().chain([&checkpoint]).flat_map(StoredCheckpoint::iter_files);

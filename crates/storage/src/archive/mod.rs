@@ -15,11 +15,11 @@
 mod checkpoints;
 mod manifest;
 mod mount;
-mod objects;
+pub(crate) mod objects;
 mod pack;
-mod root;
+pub(crate) mod root;
 mod scrubber;
-mod tree;
+pub(crate) mod tree;
 mod uploader;
 
 use std::ops::Range;
@@ -41,7 +41,7 @@ use crate::error::Result;
 
 /// Any thread may read it. Only the [`BlockUploader`] adds blocks.
 pub struct ObjectHistory {
-    objects: Objects,
+    pub(crate) objects: Objects,
     /// The durable manifest, and the damage that has been found since.
     manifest: RwLock<Manifest>,
     /// The durable manifest before the [`BlockUploader`] has started.
@@ -63,6 +63,11 @@ impl ObjectHistory {
     /// Returns the heights that durable objects hold, as far as no damage is known.
     pub(crate) fn get_heights(&self) -> RangeSet<u64> {
         self.manifest.read().get_intact_heights()
+    }
+
+    /// Like [`Self::get_heights`], with the damaged ones.
+    pub(crate) fn get_uploaded_heights(&self) -> RangeSet<u64> {
+        self.manifest.read().packs.get_heights()
     }
 
     fn get_last_height(&self) -> Height {

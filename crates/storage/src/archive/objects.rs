@@ -62,19 +62,41 @@ impl Objects {
         id: ContentId,
         source: Source,
     ) -> Result<Option<Bytes>> {
-        if source == Source::Cache {
-            if let Some(bytes) = self.cache.lock().0.get(&id.hash) {
-                return Ok(Some(bytes.clone()));
-            }
+        Ok(self.read_contents(&[(name.into(), offset, id)], source)?.remove(0))
+    }
+
+    /// Does [`Self::read_content`] for all `requests`, several at a time.
+    pub fn read_contents(
+        &self,
+        requests: &[(String, u64, ContentId)],
+        source: Source,
+    ) -> Result<Vec<Option<Bytes>>> {
+        let find_cached = |id: &ContentId| match source {
+            Source::Cache => self.cache.lock().0.get(&id.hash).cloned(),
+            Source::Store => None,
+        };
+        let cached = Vec::from_iter(requests.iter().map(|(.., id)| find_cached(id)));
+        let absent = requests.iter().zip(&cached).filter(|(_, bytes)| bytes.is_none());
+        let ranges = Vec::from_iter(
+            absent.map(|((name, offset, id), _)| (name.clone(), id.get_range(*offset))),
+        );
+        if source == Source::Cache && !ranges.is_empty() {
             self.client.check_availability()?;
         }
-        let bytes = self.client.read_range(name, id.get_range(offset))?;
-        let bytes = bytes.filter(|bytes| id.matches(bytes));
-        if let (Some(bytes), Source::Cache) = (&bytes, source) {
-            // A slice of a network buffer would keep all of that buffer.
-            self.insert_cached(id.hash, Bytes::copy_from_slice(bytes));
-        }
-        Ok(bytes)
+        let mut fetched = self.client.read_ranges(&ranges)?.into_iter();
+        let mut verify_next = |id: &ContentId| {
+            let bytes = fetched.next().flatten().filter(|bytes| id.matches(bytes))?;
+            if source == Source::Cache {
+                // A slice of a network buffer would keep all of that buffer.
+                self.insert_cached(id.hash, Bytes::copy_from_slice(&bytes));
+            }
+            Some(bytes)
+        };
+        Ok(requests
+            .iter()
+            .zip(cached)
+            .map(|((.., id), bytes)| bytes.or_else(|| verify_next(id)))
+            .collect())
     }
 
     fn insert_cached(&self, hash: Hash, bytes: Bytes) {

@@ -69,6 +69,42 @@ pub fn read_latest_root<T: BorshDeserialize>(
     roots.iter().rev().find_map(|root| root.read_value(client).transpose()).transpose()
 }
 
+/// The roots in one directory, for a writer that expects no other.
+pub struct RootSeries {
+    directory: &'static str,
+    /// The latest roots in the store.
+    ids: Vec<RootId>,
+    next_sequence: u64,
+}
+
+impl RootSeries {
+    /// Also returns the latest intact value.
+    pub fn load<T: BorshDeserialize>(
+        client: &ObjectClient,
+        directory: &'static str,
+    ) -> Result<(Self, Option<T>)> {
+        let ids = RootId::list(client, directory)?;
+        let value = read_latest_root(client, &ids)?;
+        let next_sequence = ids.last().map_or(0, |id| id.sequence + 1);
+        Ok((Self { directory, ids, next_sequence }, value))
+    }
+
+    pub fn write_value(
+        &mut self,
+        client: &ObjectClient,
+        value: &impl BorshSerialize,
+    ) -> Result<()> {
+        while self.ids.len() > 1 {
+            self.ids[0].delete_object(client)?;
+            self.ids.remove(0);
+        }
+        // A write that has failed may still arrive, so its number is not used again.
+        self.next_sequence += 1;
+        self.ids.push(RootId::write_value(client, self.directory, self.next_sequence - 1, value)?);
+        Ok(())
+    }
+}
+
 /// Deletes all `roots` but the latest two.
 pub fn delete_old_roots(client: &ObjectClient, roots: &[RootId]) -> Result<()> {
     roots.iter().rev().skip(2).try_for_each(|root| root.delete_object(client))

@@ -14,7 +14,7 @@ use crate::error::Result;
 use crate::log::Eviction;
 
 /// The first pass reads the newest packs up to these limits, so it does not grow with the history. An
-/// incomplete copy of a store lacks those.
+/// incomplete copy of a store lacks those. Each damaged pack starts such a pass again.
 const FIRST_PASS_BYTES: u64 = 256 << 20;
 const FIRST_PASS_PACK_COUNT: u64 = 256;
 
@@ -60,8 +60,13 @@ impl ObjectScrubber {
             (self.pass_end, self.first_pass_budget) = (u64::MAX, None);
             return Ok(false);
         };
+        let damaged_block_count = self.history.count_damaged_blocks();
         let (read_heights, length) = self.verify_pack(Height(range.end.min(self.pass_end) - 1))?;
         self.pass_end = read_heights.start;
+        if self.history.count_damaged_blocks() > damaged_block_count {
+            // Older packs may be damaged too, and a statement would cover them.
+            self.first_pass_budget = Some((FIRST_PASS_BYTES, FIRST_PASS_PACK_COUNT));
+        }
         if let Some((byte_count, pack_count)) = self.first_pass_budget {
             self.first_pass_budget = byte_count.checked_sub(length).zip(pack_count.checked_sub(1));
             if self.first_pass_budget.is_none() {

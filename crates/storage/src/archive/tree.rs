@@ -58,6 +58,10 @@ pub struct Branch {
 }
 
 impl Branch {
+    pub fn get_last_height(&self) -> Height {
+        Height(self.heights.end - 1)
+    }
+
     /// Returns the leaf of `height` and the heights that it serves, or else those of a damaged page.
     /// With [`Source::Store`], it checks the pages whose last height is `height`.
     pub fn find_leaf(

@@ -35,6 +35,8 @@ pub struct BlockUploader {
     stored: Manifest,
     /// The later ones whose write has failed, and which the store may have nevertheless.
     unconfirmed: Vec<RootId>,
+    /// The latest manifest at the previous check. This process deletes it only after the next one.
+    checked: RootId,
     is_synchronized: bool,
     /// The time, the segment and the epoch of the last upload that reached the end of the log.
     last_tail: Option<(Instant, u32, Epoch)>,
@@ -45,7 +47,17 @@ impl BlockUploader {
     pub fn new(history: Arc<ObjectHistory>, log: StoreReader, data_directory: PathBuf) -> Self {
         let (stored, is_synchronized) = (history.initial_manifest.clone(), history.is_synchronized);
         let (unconfirmed, last_tail) = Default::default();
-        Self { history, log, data_directory, stored, unconfirmed, is_synchronized, last_tail }
+        let checked = stored.compute_id();
+        Self {
+            history,
+            log,
+            data_directory,
+            stored,
+            unconfirmed,
+            checked,
+            is_synchronized,
+            last_tail,
+        }
     }
 
     /// Compares the store's latest manifest with that of this process, and stores new findings of damage.
@@ -65,6 +77,15 @@ impl BlockUploader {
             _ => return Ok(ManifestState::Outdated),
         }
         client.check_writes("write", MANIFEST_DIRECTORY)?;
+        if !roots.contains(&self.checked) {
+            // The store lost data before the latest manifest was written, which therefore proves nothing.
+            let current = self.history.manifest.read().clone();
+            let (damaged, epoch_proofs) = (current.packs.get_heights(), Vec::new());
+            damaged.iter().for_each(|heights| self.history.record_damage(heights.clone()));
+            let manifest = Manifest { damaged, epoch_proofs, ..current };
+            return self.write_manifest(manifest, 0..0).map(|()| ManifestState::Outdated);
+        }
+        self.checked = roots.last().expect("a manifest is listed").clone();
         delete_old_roots(&client, &roots)?;
         let manifest = self.history.manifest.read().clone();
         if manifest != self.stored {

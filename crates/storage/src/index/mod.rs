@@ -7,7 +7,6 @@ mod memtable;
 mod merge;
 mod page;
 mod prefetch;
-mod record;
 mod recovery;
 mod run;
 mod sort;
@@ -32,7 +31,6 @@ use self::memtable::Memtable;
 use self::merge::{MIN_SYNCED_ENTRY_COUNT, merge_runs};
 use self::page::IndexSalt;
 use self::prefetch::{PrefetchCache, RunLookup};
-pub use self::record::IdentityRecord;
 pub(crate) use self::recovery::check_index_versions;
 use self::run::{Run, RunHeights, count_entries};
 use self::stored_filter::load_filter;
@@ -83,7 +81,6 @@ impl IndexFailure {
 pub struct DiskTradeIndex {
     shared: Arc<Shared>,
     memtable_capacity: usize,
-    keeps_expired: bool,
     min_prefetched_entry_count: usize,
     prefetched: Mutex<PrefetchCache>,
     /// `None` only during `drop`.
@@ -186,7 +183,6 @@ impl DiskTradeIndex {
         Ok(Self {
             shared,
             memtable_capacity: rand::random_range(MEMTABLE_CAPACITIES),
-            keeps_expired: false,
             min_prefetched_entry_count: MIN_PREFETCHED_ENTRY_COUNT,
             prefetched: Mutex::default(),
             flush_queue: Some(flush_queue),
@@ -213,11 +209,6 @@ impl DiskTradeIndex {
     /// Sets the number of entries in runs from which `prefetch_entries` has an effect.
     pub fn set_min_prefetched_entry_count(&mut self, entry_count: usize) {
         self.min_prefetched_entry_count = entry_count;
-    }
-
-    /// Makes the index ignore expiry, as an archive does.
-    pub fn set_keeps_expired(&mut self, keeps_expired: bool) {
-        self.keeps_expired = keeps_expired;
     }
 
     /// Returns the height up to which the index holds every block.
@@ -292,7 +283,7 @@ impl TradeIndex for DiskTradeIndex {
 
     /// A run keeps its expired entries until it is merged, while newer runs drop theirs.
     fn may_hold_superseded_entries(&self) -> bool {
-        !self.keeps_expired && !self.shared.read_state().runs.is_empty()
+        !self.shared.read_state().runs.is_empty()
     }
 
     fn insert_entries(&self, height: Height, entries: &[IndexEntry], oldest_retained: QuarterHour) {
@@ -312,7 +303,6 @@ impl TradeIndex for DiskTradeIndex {
         state.frozen_memtables.push_back(memtable.clone());
         drop(state);
         let flush_queue = self.flush_queue.as_ref().expect("the index is open");
-        let oldest_retained = if self.keeps_expired { QuarterHour(0) } else { oldest_retained };
         let request = FlushRequest { memtable, heights, oldest_retained };
         // If the flush thread has failed, the memtable stays frozen.
         flush_queue.send(request).ok();

@@ -1,5 +1,6 @@
 //! How the log of an archive relates to its objects.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -54,6 +55,16 @@ impl StoreReader {
             }
             _ => Ok(()),
         }
+    }
+
+    /// See [`hinterland_history::BlockMap::restore_links`]. Damage to a pack unlinks no other block.
+    pub(super) fn restore_links(&self, unlinked_ranges: Option<Vec<RangeInclusive<Height>>>) {
+        let mut catalog = self.write_catalog();
+        let uploaded = self.objects.as_ref().map(|objects| objects.get_uploaded_heights());
+        let heights = &catalog.logged_heights | &uploaded.unwrap_or_default();
+        catalog.blocks.set_stored_heights(heights);
+        catalog.blocks.restore_links(unlinked_ranges);
+        catalog.update_stored_heights();
     }
 
     /// Follows every change of the objects' heights.

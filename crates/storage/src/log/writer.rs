@@ -125,7 +125,7 @@ impl Store {
         let to_range = |&(first, last): &(Height, Height)| first..=last;
         let unlinked_ranges =
             stored_links.as_ref().map(|ranges| ranges.iter().map(to_range).collect());
-        reader.write_catalog().blocks.restore_links(unlinked_ranges);
+        reader.restore_links(unlinked_ranges);
         let mut store = Self {
             location,
             segment_length: DEFAULT_SEGMENT_LENGTH,

@@ -9,6 +9,7 @@ use hinterland_types::{
     ProvenResults,
 };
 
+use super::archived::PartObject;
 use super::part::{IndexedBlock, OpenPart, PartKey, PartRange, find_value, open_table};
 use crate::error::{Result, StorageError};
 use crate::table::{self, Extent};
@@ -21,19 +22,42 @@ pub struct MemberPart {
     entries: Vec<u8>,
     /// Where the entries begin that have not been skipped.
     offset: usize,
+    /// The next parts in descending order, if they were read together with this one.
+    pub(super) read_ahead: Vec<Self>,
+    /// The number of parts that were requested in that read.
+    pub(super) batch_length: usize,
 }
 
 /// Each list has one item per height.
 enum Source {
     Memory(Vec<Weak<IndexedBlock>>),
     File { path: PathBuf, block_extents: Vec<Extent> },
+    Object { object: PartObject, block_extents: Vec<Extent> },
 }
 
 impl MemberPart {
+    fn new(range: PartRange, source: Source, entries: Vec<u8>) -> Self {
+        Self { range, source, entries, offset: 0, read_ahead: Vec::new(), batch_length: 0 }
+    }
+
+    pub(super) fn from_object(
+        range: PartRange,
+        object: PartObject,
+        directory: &[(PartKey, Extent)],
+        entries: Vec<u8>,
+    ) -> Self {
+        let block_extents = list_block_extents(directory);
+        Self::new(range, Source::Object { object, block_extents }, entries)
+    }
+
+    pub(super) fn is_archived(&self) -> bool {
+        matches!(self.source, Source::Object { .. })
+    }
+
     pub(super) fn from_memory(part: &OpenPart, participant_index: usize) -> Self {
         let entries = part.encode_entries(participant_index);
         let source = Source::Memory(part.blocks.iter().map(Arc::downgrade).collect());
-        Self { range: part.range, source, entries, offset: 0 }
+        Self::new(part.range, source, entries)
     }
 
     pub(super) fn open(
@@ -48,10 +72,9 @@ impl MemberPart {
             table.require_value(lz4_flex::block::decompress_size_prepended(&bytes).ok())
         };
         let entries = find_value(&table, range, key)?.map_or(Ok(Vec::new()), decompress)?;
-        let blocks = table.directory.iter().filter(|(key, _)| *key == PartKey::Block);
-        let block_extents = Vec::from_iter(blocks.map(|&(_, extent)| extent));
+        let block_extents = list_block_extents(&table.directory);
         table.require_value((block_extents.len() == range.to_heights().count()).then_some(()))?;
-        Ok(Self { range, source: Source::File { path, block_extents }, entries, offset: 0 })
+        Ok(Self::new(range, Source::File { path, block_extents }, entries))
     }
 
     /// It is false for every height once a part that was in memory has moved to its file.
@@ -63,6 +86,11 @@ impl MemberPart {
     /// Returns the length of the participant's entries, which this holds in memory.
     pub fn count_bytes(&self) -> usize {
         self.entries.len()
+    }
+
+    /// Like [`Self::count_bytes`], with the parts that were read ahead.
+    pub fn count_held_bytes(&self) -> usize {
+        self.count_bytes() + self.read_ahead.iter().map(Self::count_bytes).sum::<usize>()
     }
 
     /// Returns the least height from `height` on whose block holds anything for the participant, or
@@ -121,6 +149,21 @@ impl MemberPart {
                 };
                 tree.prove_leaves(directory, summary, results, proof, read_page).map(Some)
             }
+            Source::Object { object, block_extents } => {
+                let (tree, extents): (PagedTree, Vec<Extent>) =
+                    object.read_value(block_extents[offset])?;
+                let height = proof.header().height;
+                let read_page = |index: usize| {
+                    object.read_value(
+                        *extents.get(index).ok_or(StorageError::CorruptBlock { height })?,
+                    )
+                };
+                tree.prove_leaves(directory, summary, results, proof, read_page).map(Some)
+            }
         }
     }
+}
+
+fn list_block_extents(directory: &[(PartKey, Extent)]) -> Vec<Extent> {
+    directory.iter().filter(|(key, _)| *key == PartKey::Block).map(|&(_, extent)| extent).collect()
 }

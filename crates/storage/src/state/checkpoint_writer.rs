@@ -29,16 +29,10 @@ pub struct CheckpointWriter {
     older_height: Height,
     /// The expiry threshold that was last applied to the journal.
     oldest_retained: QuarterHour,
-    imported_height: Option<Height>,
 }
 
 impl CheckpointWriter {
-    pub(super) fn new(
-        state: StateDirectory,
-        generation: Generation,
-        view: LedgerView,
-        imported_height: Option<Height>,
-    ) -> Self {
+    pub(super) fn new(state: StateDirectory, generation: Generation, view: LedgerView) -> Self {
         let height = view.block().height;
         let block_count = rand::random_range(1..=state.checkpoint_interval.get());
         Self {
@@ -50,7 +44,6 @@ impl CheckpointWriter {
             latest: (height, view.get_oldest_retained()),
             older_height: Height(0),
             oldest_retained: QuarterHour(0),
-            imported_height,
             view,
         }
     }
@@ -58,12 +51,6 @@ impl CheckpointWriter {
     /// Returns the height of the last block.
     pub fn get_height(&self) -> Height {
         self.view.block().height
-    }
-
-    /// Returns the height of the snapshot from which the state of an archive descends, if any. Its
-    /// index lacks the entries that had expired by then.
-    pub fn get_imported_height(&self) -> Option<Height> {
-        self.imported_height
     }
 
     /// Returns the height above which a restart from either checkpoint needs blocks.
@@ -119,11 +106,9 @@ impl CheckpointWriter {
         let previous_threshold = self.oldest_retained;
         (self.older_height, self.oldest_retained) = older;
         self.generation.remove_checkpoints(|&height| height < self.older_height)?;
-        if self.oldest_retained > previous_threshold && !self.state.keeps_expired {
+        if self.oldest_retained > previous_threshold {
             self.generation.get_journal().drop_expired(self.oldest_retained)?;
         }
-        self.state.remove_generations(|other| {
-            other.number < self.generation.number && !self.generation.depends_on(other)
-        })
+        self.state.remove_generations(|other| other.number < self.generation.number)
     }
 }

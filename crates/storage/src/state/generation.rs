@@ -7,8 +7,7 @@ use hinterland_ledger::LedgerView;
 use hinterland_types::{FinalityProof, Height};
 
 use super::journal::Journal;
-use crate::envelope::{encode_envelope, read_envelope};
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 use crate::files;
 use crate::index::{IndexFailure, IndexLoader};
 use crate::table::{Table, TableWriter};
@@ -22,19 +21,8 @@ enum CheckpointKey {
     },
 }
 
-/// The snapshot with which a generation of an archive starts. It had no expired index entry.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct ImportRecord {
-    pub height: Height,
-    /// The number of its files in the journal.
-    pub part_count: u64,
-}
-
 pub struct Generation {
     pub number: u64,
-    /// Whether an archive has started it with a snapshot. The directory's name holds this, so that no
-    /// partial deletion makes its index look complete.
-    pub is_imported: bool,
     pub directory: PathBuf,
     /// Shared with the index that [`Self::open_index`] opens.
     pub index_failure: IndexFailure,
@@ -47,31 +35,6 @@ impl Generation {
 
     pub fn get_index_directory(&self) -> PathBuf {
         self.directory.join("index")
-    }
-
-    pub fn get_import_path(&self) -> PathBuf {
-        self.directory.join("imported")
-    }
-
-    /// Returns whether an archive returns to `other` once its log has the blocks that the snapshot of
-    /// this generation has skipped.
-    pub fn depends_on(&self, other: &Self) -> bool {
-        other.number < self.number && self.is_imported && !other.is_imported
-    }
-
-    pub fn write_import_record(&self, record: &ImportRecord) -> Result<()> {
-        let path = self.get_import_path();
-        files::create_file_atomically(&self.directory, &path, &encode_envelope(record))
-    }
-
-    pub fn read_import_record(&self) -> Result<Option<ImportRecord>> {
-        let path = self.get_import_path();
-        match read_envelope(&path)? {
-            None if self.is_imported => {
-                Err(StorageError::damaged(&path, "it is absent or has a wrong checksum"))
-            }
-            record => Ok(record),
-        }
     }
 
     /// Creates the directory if it is missing.

@@ -57,34 +57,6 @@ impl Journal {
         Table::open(&self.get_path(file))
     }
 
-    /// Visits every chunk of the heights above `base` and up to `last`, in a journal that has never
-    /// dropped an entry. The first file may start below `base`.
-    pub fn visit_chunks(
-        &self,
-        mut base: Height,
-        last: Height,
-        mut visit: impl FnMut(IndexChunk) -> Result<()>,
-    ) -> Result<()> {
-        let files = self.list_files()?;
-        while base < last {
-            let file = files.iter().find(|file| (file.first..=file.last).contains(&base.next()));
-            let reason = || format!("the entries of height {} are missing", base.next());
-            let &file = file.ok_or_else(|| StorageError::damaged(&self.directory, reason()))?;
-            self.visit_file(file, &mut visit)?;
-            base = file.last;
-        }
-        Ok(())
-    }
-
-    pub fn visit_file(
-        &self,
-        file: JournalFile,
-        mut visit: impl FnMut(IndexChunk) -> Result<()>,
-    ) -> Result<()> {
-        let table = self.open_file(file)?;
-        table.directory.iter().try_for_each(|&(_, extent)| visit(read_chunk(&table, extent)?))
-    }
-
     pub fn remove_files_above(&self, height: Height) -> Result<()> {
         let mut files = self.list_files()?.into_iter().filter(|file| file.last > height);
         files.try_for_each(|file| files::remove_file(&self.get_path(file)))

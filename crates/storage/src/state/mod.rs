@@ -2,7 +2,7 @@
 //!
 //! Everything here can be recomputed from the log or fetched from peers, and is checked against a
 //! `state_root` when it is loaded. A snapshot starts a new generation, so a crash during its import
-//! leaves the previous generation intact. An archive keeps that one, which has the expired entries.
+//! leaves the previous generation intact.
 
 mod catalog;
 mod checkpoint_writer;
@@ -18,22 +18,21 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hinterland_ledger::{ChunkId, IndexChunk, Ledger, SnapshotError, SnapshotImporter};
-use hinterland_types::{BlockHeader, Chain, Epoch, FinalityProof, Height, TradeIndex, encode};
+use hinterland_ledger::{ChunkId, Ledger, SnapshotError, SnapshotImporter};
+use hinterland_types::{BlockHeader, Chain, Epoch, FinalityProof, Height, encode};
 
 use self::catalog::JournalCatalog;
 pub use self::checkpoint_writer::CheckpointWriter;
-use self::generation::{Generation, ImportRecord};
-use self::journal::JournalFile;
+use self::generation::Generation;
 pub use self::snapshot_reader::SnapshotReader;
 pub use self::snapshot_writer::SnapshotWriter;
 use crate::StoreReader;
-use crate::envelope::check_envelope_version;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files;
-use crate::index::{IndexLoader, check_index_versions};
+use crate::index::check_index_versions;
 use crate::table::check_table_version;
 
+/// An archive of an earlier release has this after the number of a generation that starts with a snapshot.
 const IMPORTED_SUFFIX: &str = "-imported";
 
 /// The directory of a node's generations.
@@ -42,8 +41,6 @@ pub struct StateDirectory {
     pub path: PathBuf,
     /// The number of blocks between checkpoints.
     pub checkpoint_interval: NonZeroU32,
-    /// Whether entries stay in the index and the journal after they have expired.
-    pub keeps_expired: bool,
 }
 
 pub struct RestoredState {
@@ -67,7 +64,7 @@ impl StateDirectory {
         &self,
         min_height: Height,
     ) -> Result<Option<CheckpointFiles>> {
-        for generation in self.list_generations()?.iter().rev().filter(|g| !g.is_imported) {
+        for generation in self.list_generations()?.iter().rev() {
             let heights = generation.list_checkpoints()?.into_iter().rev();
             for height in heights.take_while(|&height| height >= min_height) {
                 let (proof, _) = match generation.read_manifest(height) {
@@ -89,7 +86,7 @@ impl StateDirectory {
     /// Durably creates an empty generation. The caller holds the lock of the directory.
     pub(crate) fn create_generation_directory(&self) -> Result<PathBuf> {
         self.remove_unfinished_files()?;
-        let directory = self.locate_next_generation(false)?.directory;
+        let directory = self.locate_next_generation()?.directory;
         files::lock_directory(&directory).map(|_| directory)
     }
 
@@ -148,14 +145,11 @@ impl StateDirectory {
         for file in journal.list_files()? {
             check_table_version(&journal.get_path(file))?;
         }
-        check_envelope_version(&generation.get_import_path())?;
         check_index_versions(&generation.get_index_directory())
     }
 
     /// Loads the latest intact checkpoint, or else genesis, and deletes whatever is newer. If
-    /// `chain` cannot verify that checkpoint, it fails and deletes nothing. An archive skips the
-    /// checkpoints that descend from a snapshot if `log` has every block from
-    /// [`Self::find_complete_index_height`] up to that.
+    /// `chain` cannot verify that checkpoint, it fails and deletes nothing.
     pub fn restore_ledger(&self, chain: &Arc<Chain>, log: &StoreReader) -> Result<RestoredState> {
         self.restore_state(chain, |height| log.get_contiguous_height(height))
     }
@@ -163,13 +157,6 @@ impl StateDirectory {
     /// Does the same for a caller that stores no blocks, so the index ends at the checkpoint.
     pub fn restore_without_log(&self, chain: &Arc<Chain>) -> Result<RestoredState> {
         self.restore_state(chain, |height| height)
-    }
-
-    /// Returns the height of the latest checkpoint that descends from no snapshot of an archive, or 0.
-    pub fn find_complete_index_height(&self) -> Result<Height> {
-        let generation = self.list_generations()?.into_iter().rfind(|g| !g.is_imported);
-        let heights = generation.map(|generation| generation.list_checkpoints()).transpose()?;
-        Ok(heights.into_iter().flatten().max().unwrap_or_default())
     }
 
     /// `get_index_limit` maps the height of a checkpoint to the greatest that the index may hold.
@@ -181,21 +168,12 @@ impl StateDirectory {
         let _directory_lock = files::lock_directory(&self.path)?;
         self.inspect_checkpoints(chain)?;
         self.remove_unfinished_files()?;
-        let reachable_height = get_index_limit(self.find_complete_index_height()?);
         for generation in self.list_generations()?.into_iter().rev() {
-            let import = match generation.read_import_record() {
-                Ok(Some(import)) if reachable_height >= import.height => continue,
-                Err(error @ StorageError::DamagedState { .. }) => {
-                    tracing::warn!(%error, "skipping a generation");
-                    continue;
-                }
-                result => result?,
-            };
             for height in generation.list_checkpoints()?.into_iter().rev() {
                 let index_limit = get_index_limit(height);
-                match self.load_checkpoint(chain, &generation, import, height, index_limit) {
+                match self.load_checkpoint(chain, &generation, height, index_limit) {
                     Ok((ledger, proof)) => {
-                        return self.adopt_state(generation, import, ledger, Some(proof));
+                        return self.adopt_state(generation, ledger, Some(proof));
                     }
                     Err(error @ StorageError::DamagedState { .. }) => {
                         tracing::warn!(%height, %error, "skipping a checkpoint");
@@ -204,9 +182,9 @@ impl StateDirectory {
                 }
             }
         }
-        let generation = self.locate_next_generation(false)?;
-        let index = self.start_index(generation.open_index(Height(0))?, Height(0))?;
-        self.adopt_state(generation, None, Ledger::new(chain.clone(), index), None)
+        let generation = self.locate_next_generation()?;
+        let index = Arc::new(generation.open_index(Height(0))?.finish(Height(0))?);
+        self.adopt_state(generation, Ledger::new(chain.clone(), index), None)
     }
 
     /// Deletes the temporary files and the generations without a checkpoint. They may have filled
@@ -229,7 +207,6 @@ impl StateDirectory {
         &self,
         chain: &Arc<Chain>,
         generation: &Generation,
-        import: Option<ImportRecord>,
         height: Height,
         index_limit: Height,
     ) -> Result<(Ledger, FinalityProof)> {
@@ -240,21 +217,7 @@ impl StateDirectory {
             cause: cause.into(),
         })?;
         let mut loader = generation.open_index(index_limit)?;
-        let mut indexed_height = loader.get_indexed_height();
-        if self.keeps_expired {
-            // The state commits to no expired entry, so the hash chains would omit them.
-            let mut insert_chunk = |chunk: IndexChunk| loader.insert_entries(&chunk.entries);
-            let journal = generation.get_journal();
-            if let Some(import) = import.filter(|import| indexed_height < import.height) {
-                for part in 0..import.part_count {
-                    let file = JournalFile { first: Height(1), last: import.height, part };
-                    journal.visit_file(file, &mut insert_chunk)?;
-                }
-                indexed_height = import.height;
-            }
-            journal.visit_chunks(indexed_height, height, insert_chunk)?;
-            indexed_height = height;
-        }
+        let indexed_height = loader.get_indexed_height();
         let mut importer = SnapshotImporter::new(chain.clone(), header, indexed_height, &manifest)
             .map_err(to_error)?;
         let is_index_behind = indexed_height < height;
@@ -272,60 +235,41 @@ impl StateDirectory {
             let chunks = importer.import_chunk(chunk_id, &bytes).map_err(to_error)?;
             chunks.iter().try_for_each(|chunk| loader.insert_entries(&chunk.entries))?;
         }
-        let ledger = importer.finish(self.start_index(loader, height)?).map_err(to_error)?;
+        let ledger = importer.finish(Arc::new(loader.finish(height)?)).map_err(to_error)?;
         Ok((ledger, proof))
-    }
-
-    fn start_index(&self, loader: IndexLoader, height: Height) -> Result<Arc<dyn TradeIndex>> {
-        let mut index = loader.finish(height)?;
-        index.set_keeps_expired(self.keeps_expired);
-        Ok(Arc::new(index))
     }
 
     fn adopt_state(
         &self,
         generation: Generation,
-        import: Option<ImportRecord>,
         ledger: Ledger,
         proof: Option<FinalityProof>,
     ) -> Result<RestoredState> {
         let height = ledger.get_view().block().height;
-        self.remove_generations(|other| {
-            other.number != generation.number && !generation.depends_on(other)
-        })?;
+        self.remove_generations(|other| other.number != generation.number)?;
         generation.remove_checkpoints(|&other| other > height)?;
         generation.get_journal().remove_files_above(height)?;
         files::sync_directory(&generation.directory)?;
-        let imported_height = import.map(|import| import.height);
-        let writer =
-            CheckpointWriter::new(self.clone(), generation, ledger.get_view(), imported_height);
+        let writer = CheckpointWriter::new(self.clone(), generation, ledger.get_view());
         Ok(RestoredState { ledger, proof, writer })
     }
 
-    fn locate_generation(&self, number: u64, is_imported: bool) -> Generation {
-        let suffix = if is_imported { IMPORTED_SUFFIX } else { "" };
-        Generation {
-            number,
-            is_imported,
-            directory: self.path.join(format!("{number:06}{suffix}")),
-            index_failure: Default::default(),
-        }
+    fn locate_generation(&self, number: u64, name: &str) -> Generation {
+        Generation { number, directory: self.path.join(name), index_failure: Default::default() }
     }
 
-    fn locate_next_generation(&self, is_imported: bool) -> Result<Generation> {
+    fn locate_next_generation(&self) -> Result<Generation> {
         let number = self.list_generations()?.last().map_or(1, |g| g.number + 1);
-        Ok(self.locate_generation(number, is_imported))
+        Ok(self.locate_generation(number, &format!("{number:06}")))
     }
 
     fn list_generations(&self) -> Result<Vec<Generation>> {
         let parse_name = |name: &str| {
-            let digits = name.strip_suffix(IMPORTED_SUFFIX);
-            Some((digits.unwrap_or(name).parse::<u32>().ok()?, digits.is_some()))
+            let digits = name.strip_suffix(IMPORTED_SUFFIX).unwrap_or(name);
+            Some((digits.parse::<u32>().ok()?, name.to_owned()))
         };
         let names = list_sorted(&self.path, parse_name)?.into_iter();
-        Ok(names
-            .map(|(number, is_imported)| self.locate_generation(number.into(), is_imported))
-            .collect())
+        Ok(names.map(|(number, name)| self.locate_generation(number.into(), &name)).collect())
     }
 
     /// Skips a generation whose index a reader still has open.

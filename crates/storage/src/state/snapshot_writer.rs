@@ -9,7 +9,7 @@ use hinterland_ledger::{IndexChunk, LedgerView};
 use hinterland_types::{FinalityProof, Height, TradeIndex};
 
 use super::checkpoint_writer::JOURNAL_FILE_ENTRY_COUNT;
-use super::generation::{Generation, ImportRecord};
+use super::generation::Generation;
 use super::journal::{Journal, JournalFile, append_chunk};
 use super::{CheckpointWriter, StateDirectory};
 use crate::error::{IoContext, Result};
@@ -63,13 +63,13 @@ pub struct SnapshotWriter {
     state: StateDirectory,
     generation: Generation,
     height: Height,
-    journal_worker: Worker<u64>,
+    journal_worker: Worker<()>,
     index_worker: Worker<IndexLoader>,
 }
 
 impl SnapshotWriter {
     pub fn create(state: &StateDirectory, height: Height) -> Result<Self> {
-        let generation = state.locate_next_generation(state.keeps_expired)?;
+        let generation = state.locate_next_generation()?;
         let mut loader = generation.open_index(Height(0))?;
         let journal = generation.get_journal();
         let partition_entries = move |receiver: Receiver<Chunks>| {
@@ -96,19 +96,14 @@ impl SnapshotWriter {
 
     /// Also makes the journal durable.
     pub fn build_index(&mut self) -> Result<Arc<dyn TradeIndex>> {
-        let part_count = self.journal_worker.join()?;
-        if self.generation.is_imported {
-            self.generation
-                .write_import_record(&ImportRecord { height: self.height, part_count })?;
-        }
-        self.state.start_index(self.index_worker.join()?, self.height)
+        self.journal_worker.join()?;
+        Ok(Arc::new(self.index_worker.join()?.finish(self.height)?))
     }
 
     /// Writes the checkpoint of the imported `view`, which makes this the current generation.
     pub fn commit(self, view: LedgerView, proof: &FinalityProof) -> Result<CheckpointWriter> {
         self.generation.write_checkpoint(&view, proof)?;
-        let imported_height = self.generation.is_imported.then_some(self.height);
-        Ok(CheckpointWriter::new(self.state, self.generation, view, imported_height))
+        Ok(CheckpointWriter::new(self.state, self.generation, view))
     }
 
     pub fn discard(self) -> Result<()> {
@@ -117,8 +112,7 @@ impl SnapshotWriter {
     }
 }
 
-/// Returns the number of files.
-fn write_journal(journal: &Journal, last: Height, receiver: Receiver<Chunks>) -> Result<u64> {
+fn write_journal(journal: &Journal, last: Height, receiver: Receiver<Chunks>) -> Result<()> {
     let mut answers = receiver.into_iter().peekable();
     let mut file = JournalFile { first: Height(1), last, part: 0 };
     while answers.peek().is_some() {
@@ -135,5 +129,5 @@ fn write_journal(journal: &Journal, last: Height, receiver: Receiver<Chunks>) ->
         table.commit()?;
         file.part += 1;
     }
-    Ok(file.part)
+    Ok(())
 }

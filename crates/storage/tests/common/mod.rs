@@ -6,7 +6,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use hinterland_storage::{EvidenceSummary, Store, StoreContents, StoreReader};
+use hinterland_objects::{ObjectClient, ObjectStoreConfig};
+use hinterland_storage::{
+    EvidenceSummary, ObjectHistory, Store, StoreContents, StoreReader, mount_objects,
+};
 use hinterland_types::testing::{Fixture, get_utility_name};
 use hinterland_types::*;
 use tempfile::TempDir;
@@ -125,4 +128,27 @@ pub fn create_index_entry(height: u64, leaf_index: u32) -> IndexEntry {
 pub fn link_blocks(store: &mut Store, heights: std::ops::RangeInclusive<u64>) {
     let heights = Height(*heights.start())..=Height(*heights.end());
     store.link_blocks(&store.create_reader().get_block_map().create_link(heights)).unwrap();
+}
+
+/// Returns the client of the prefix `archive` in `store_directory`.
+pub fn create_client(store_directory: &TempDir) -> ObjectClient {
+    ObjectClient::new(&ObjectStoreConfig::default(), store_directory.path(), "archive").unwrap()
+}
+
+pub fn mount_directory(
+    data_directory: &TempDir,
+    store_directory: &TempDir,
+    chain: &Chain,
+) -> ObjectHistory {
+    mount_objects(create_client(store_directory), data_directory.path(), chain).unwrap()
+}
+
+/// Lists the files below `directory`, sorted by path.
+pub fn list_files_recursively(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let list_files =
+        |path: PathBuf| if path.is_dir() { list_files_recursively(&path) } else { vec![path] };
+    let mut paths = Vec::from_iter(paths.flat_map(list_files));
+    paths.sort();
+    paths
 }

@@ -105,6 +105,11 @@ impl Drop for ObjectServer {
     fn drop(&mut self) {
         self.process.kill().unwrap();
         self.process.wait().unwrap();
+        // The server ignores TMPDIR for these sockets.
+        for (option, address) in PORT_OPTIONS.iter().zip(&self.addresses) {
+            let service = option.replace(".port.", "-");
+            fs::remove_file(format!("/tmp/seaweedfs-{service}-{}.sock", address.port())).ok();
+        }
     }
 }
 
