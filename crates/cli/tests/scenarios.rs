@@ -149,6 +149,7 @@ fn payments_and_trades_are_kept_when_a_validator_is_replaced_while_others_are_do
 fn short_soak_settles_every_trade_once_and_ends_with_the_votes_of_an_empty_validator() {
     let options = SoakOptions {
         executable: env!("CARGO_BIN_EXE_hinterland").into(),
+        next_executable: None,
         rate: 50,
         segment_s: 3,
         trade_count: 300,

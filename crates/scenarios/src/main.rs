@@ -170,17 +170,18 @@ struct DeploymentArgs {
     output_directory: Option<PathBuf>,
 }
 
-/// Runs 4 validators and two archives under load and random faults, and then joins an empty validator.
+/// Runs 4 validators and two archives under load, faults, bursts and changes of the nodes, and then joins an empty validator.
 ///
 /// Index entries expire within the run only in a build with `--features short-quarter-hours`.
 #[derive(clap::Args)]
+#[command(args_override_self = true)]
 struct SoakArgs {
     #[arg(long, value_name = "N", default_value_t = 260_000_000, value_parser = value_parser!(u64).range(1..))]
     trade_count: u64,
     /// Trades per second.
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
-    /// The length of one run of `bench`. Every second one has a fault.
+    /// The length of one run of `bench`. Every second one has a fault, a burst or a change.
     #[arg(long, value_name = "N", default_value_t = 60, value_parser = value_parser!(u32).range(1..))]
     segment_s: u32,
     /// Selects the traffic and the faults.
@@ -189,7 +190,10 @@ struct SoakArgs {
     /// The `hinterland` binary. The default is the one beside this binary.
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
-    /// Holds the archives' data, which is the largest part, instead of the output directory.
+    /// The binary of a later release, to which the nodes switch in the middle of the run.
+    #[arg(long, value_name = "FILE")]
+    next_executable: Option<PathBuf>,
+    /// Holds the archives' objects, which are the largest part, instead of the output directory.
     #[arg(long, value_name = "DIR")]
     archive_directory: Option<PathBuf>,
     /// Gets segments.csv, samples.csv and the devnet.
@@ -402,6 +406,7 @@ fn run_soak_command(args: SoakArgs) -> Result<ExitCode> {
     let is_interrupted = register_interrupt()?;
     let options = SoakOptions {
         executable,
+        next_executable: args.next_executable,
         rate,
         segment_s,
         trade_count,

@@ -1,14 +1,16 @@
-//! The faults of a soak. One is in effect at a time, and the next waits for the recovery.
+//! The faults, bursts and changes of a soak. One is in effect at a time, and the next waits for the recovery.
 
 use std::fmt;
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_devnet::{Devnet, DevnetNode, Health, Signal};
 use hinterland_types::{Height, NodeId, NodeState, NodeStatus, Role, Timestamp};
 use rand::RngExt;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::SoakOptions;
@@ -23,33 +25,52 @@ const VOTED_BLOCK_COUNT: u64 = 3;
 
 #[derive(Debug, Clone, Copy)]
 pub enum SoakFault {
-    Kill { node: NodeId, duration: Duration },
-    Pause { node: NodeId, duration: Duration },
-    EraseDisk { node: NodeId },
+    Kill {
+        node: NodeId,
+        duration: Duration,
+    },
+    Pause {
+        node: NodeId,
+        duration: Duration,
+    },
+    EraseDisk {
+        node: NodeId,
+    },
     KillAll,
+    /// The segment has a multiple of the rate, in large batches between two members.
+    Burst,
+    Rekey {
+        node: NodeId,
+    },
+    /// Adds a new validator, and removes it once it is active.
+    AddAndRemove {
+        node: NodeId,
+    },
+    /// Switches every node to [`SoakOptions::next_executable`].
+    Upgrade,
 }
 
 impl SoakFault {
-    /// A kill or a pause lasts for at most a quarter of the segment.
-    pub fn draw(devnet: &Devnet, rng: &mut ChaCha8Rng, segment_s: u32) -> Self {
+    /// Returns the fault with `index`. Each eight in a row have every kind, in the same order. A kill or a
+    /// pause lasts for at most a quarter of the segment.
+    pub fn draw(members: &[NodeId], rng: &mut ChaCha8Rng, segment_s: u32, index: u64) -> Self {
         let duration = Duration::from_millis(rng.random_range(..=u64::from(segment_s) * 250));
-        match rng.random_range(0..8) {
-            0..3 => Self::Kill { node: draw_node(devnet, rng, |_| true), duration },
-            3..5 => Self::Pause { node: draw_node(devnet, rng, |_| true), duration },
-            // The follower reads every block from an archive.
-            5..7 => Self::EraseDisk { node: draw_node(devnet, rng, |role| role != Role::Archive) },
+        let node = *members.choose(rng).expect("the devnet has nodes");
+        match index % 8 {
+            0 | 5 => Self::Kill { node, duration },
+            1 => Self::Burst,
+            2 => Self::Rekey { node },
+            3 => Self::EraseDisk { node },
+            4 => Self::Pause { node, duration },
+            6 => Self::AddAndRemove { node: NodeId::new(Role::Validator, index as u16) },
             _ => Self::KillAll,
         }
     }
 
-    pub fn draw_join(devnet: &Devnet, rng: &mut ChaCha8Rng) -> Self {
-        Self::EraseDisk { node: draw_node(devnet, rng, |role| role == Role::Validator) }
+    pub fn draw_join(members: &[NodeId], rng: &mut ChaCha8Rng) -> Self {
+        let validators = members.iter().filter(|node| node.role == Role::Validator);
+        Self::EraseDisk { node: *validators.choose(rng).expect("the devnet has validators") }
     }
-}
-
-fn draw_node(devnet: &Devnet, rng: &mut ChaCha8Rng, is_eligible: fn(Role) -> bool) -> NodeId {
-    let nodes = devnet.nodes().iter().filter(|node| is_eligible(node.role));
-    nodes.choose(rng).expect("the devnet has every role").name
 }
 
 impl fmt::Display for SoakFault {
@@ -59,12 +80,19 @@ impl fmt::Display for SoakFault {
             Self::Pause { node, duration } => write!(formatter, "pause {node} for {duration:.1?}"),
             Self::EraseDisk { node } => write!(formatter, "erase {node}"),
             Self::KillAll => write!(formatter, "kill all"),
+            Self::Burst => write!(formatter, "burst"),
+            Self::Rekey { node } => write!(formatter, "rekey {node}"),
+            Self::AddAndRemove { node } => write!(formatter, "add and remove {node}"),
+            Self::Upgrade => write!(formatter, "upgrade"),
         }
     }
 }
 
 pub struct Injector<'a> {
     pub devnet: &'a mut Devnet,
+    pub devnet_directory: &'a Path,
+    /// The nodes of the first epoch, which stay in every later one.
+    pub members: &'a [NodeId],
     pub options: &'a SoakOptions,
     /// Gets the periods in which no node ran.
     pub outages: &'a mut Vec<Window>,
@@ -75,8 +103,7 @@ impl Injector<'_> {
     /// an empty disk, it ends when blocks are final that needed its votes.
     pub fn inject_fault(&mut self, fault: SoakFault) -> Result<Duration> {
         self.sleep(FAULT_DELAY)?;
-        let all_nodes: Vec<_> = self.devnet.nodes().iter().map(|node| node.name).collect();
-        let start;
+        let (all_nodes, mut start) = (self.members, Instant::now());
         match fault {
             SoakFault::Pause { node, duration } => {
                 self.devnet.signal_node(node, Signal::SIGSTOP)?;
@@ -96,10 +123,20 @@ impl Injector<'_> {
             }
             SoakFault::KillAll => {
                 let outage_start = Timestamp::now();
-                self.kill_nodes(&all_nodes)?;
+                self.kill_nodes(all_nodes)?;
                 self.outages.push(Window::new(outage_start, Timestamp::now()));
-                start = self.start_nodes(&all_nodes)?;
+                start = self.start_nodes(all_nodes)?;
             }
+            SoakFault::Burst => {}
+            SoakFault::Rekey { node } => self.change_nodes("--rekey", node)?,
+            SoakFault::AddAndRemove { node } => {
+                self.change_nodes("--add", node)?;
+                self.wait_until_active(node, Height(0))?;
+                self.change_nodes("--remove", node)?;
+                self.kill_nodes(&[node])?;
+                fs::remove_dir_all(&self.get_node(node).data_directory)?;
+            }
+            SoakFault::Upgrade => self.upgrade_nodes()?,
         }
         let statuses = all_nodes.iter().filter_map(|&node| self.get_status(node).transpose());
         let heights = statuses.map(|status| status.map(|status| status.finalized_height));
@@ -115,11 +152,45 @@ impl Injector<'_> {
 
     /// Fails if a node has exited.
     pub fn check_processes(&self) -> Result<()> {
-        for DevnetNode { name, log_file, .. } in self.devnet.nodes() {
+        for DevnetNode { name, log_file, .. } in self.members.iter().map(|&n| self.get_node(n)) {
             let is_running = self.devnet.is_running(*name)?;
             ensure!(is_running, "{name} has exited by itself; see {}", log_file.display());
         }
         Ok(())
+    }
+
+    fn change_nodes(&mut self, option: &str, node: NodeId) -> Result<()> {
+        self.run_command(&["devnet", "change", "--dir=.", option, &node.to_string()])?;
+        *self.devnet = Devnet::open(self.devnet_directory)?;
+        Ok(())
+    }
+
+    fn upgrade_nodes(&self) -> Result<()> {
+        let binary = self.options.next_executable.as_ref().expect("only it causes an upgrade");
+        let binary = format!("--binary={}", binary.canonicalize()?.display());
+        let mut release = String::new();
+        for &node in self.members {
+            let config = format!("--config={}", self.get_node(node).config_file.display());
+            release = self.run_command(&["upgrade", "stage", &binary, &config])?;
+        }
+        self.run_command(&["upgrade", "schedule", "--dir=.", release.trim()])?;
+        let has_switched = |node: NodeId| {
+            let pid = self.get_node(node).pid.unwrap_or_default();
+            let path = fs::read_link(format!("/proc/{pid}/exe"));
+            path.is_ok_and(|path| path.to_string_lossy().contains(release.trim()))
+        };
+        let have_switched = || Ok(self.members.iter().copied().all(has_switched));
+        wait_until(RECOVERY_TIMEOUT, &self.options.is_interrupted, have_switched)
+            .with_context(|| format!("a node does not run release {release}"))
+    }
+
+    /// Runs the program in the devnet's directory, and returns its standard output.
+    fn run_command(&self, arguments: &[&str]) -> Result<String> {
+        let mut command = Command::new(self.options.executable.canonicalize()?);
+        let output = command.args(arguments).current_dir(self.devnet_directory).output()?;
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "{arguments:?} has failed: {stderr}");
+        Ok(String::from_utf8(output.stdout)?)
     }
 
     /// Pauses another of the 4 validators, so that every quorum includes `validator`.

@@ -1,4 +1,4 @@
-//! A long run on a small devnet with two archives, pruning and random faults.
+//! A long run on a small devnet with two archives, pruning, faults, bursts and changes of the nodes.
 //!
 //! The load is a sequence of *segments*, each one run of `hinterland bench`, which verifies every
 //! result and the balances. No list of all trades exists, so memory does not limit the length.
@@ -10,7 +10,6 @@ mod sampler;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -22,7 +21,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use hinterland_bench::Report;
 use hinterland_devnet::{AGENT_NAME, Devnet, DevnetOptions};
-use hinterland_node::NodeConfig;
+use hinterland_node::{NodeConfig, ObjectStoreConfig};
 use hinterland_provisioning::files::{create_directory, read_json};
 use hinterland_types::{EpochRegistry, Role, Timestamp};
 use rand::SeedableRng;
@@ -44,16 +43,19 @@ const LAUNCH_TIMEOUT: Duration = Duration::from_secs(120);
 const CHECKPOINT_INTERVAL_BLOCKS: u32 = 32;
 const RETENTION_BLOCKS: u64 = 240;
 const SNAPSHOT_THRESHOLD_BLOCKS: u64 = 120;
+const BURST_RATE_FACTOR: u32 = 3;
 
 pub struct SoakOptions {
     /// The `hinterland` binary.
     pub executable: PathBuf,
+    /// The binary of a later release, to which the nodes switch in the middle of the run.
+    pub next_executable: Option<PathBuf>,
     /// Trades per second.
     pub rate: u32,
     pub segment_s: u32,
     pub trade_count: u64,
     pub seed: u64,
-    /// Is created for the archives' data, instead of a subdirectory of the output.
+    /// Is created for the archives' objects, instead of `stores` in the devnet.
     pub archive_directory: Option<PathBuf>,
     /// Setting this ends the run with an error, and stops its processes.
     pub is_interrupted: Arc<AtomicBool>,
@@ -83,15 +85,15 @@ fn create_devnet(options: &SoakOptions, directory: &Path) -> Result<Devnet> {
         config.history.checkpoint_interval_blocks = CHECKPOINT_INTERVAL_BLOCKS.try_into()?;
         config.history.retention_blocks = RETENTION_BLOCKS;
         config.history.snapshot_threshold_blocks = SNAPSHOT_THRESHOLD_BLOCKS;
-        config.save(&node.config_file)?;
-        if let Some(target) =
-            options.archive_directory.as_ref().filter(|_| node.role == Role::Archive)
-        {
-            let target = target.join(node.name.to_string());
-            create_directory(&target)?;
-            fs::remove_dir_all(&node.data_directory)?;
-            symlink(target.canonicalize()?, &node.data_directory)?;
+        if node.role == Role::Archive {
+            let stores = options.archive_directory.clone().unwrap_or(directory.join("stores"));
+            let store = stores.join(node.name.to_string());
+            create_directory(&store)?;
+            let directory = Some(store.canonicalize()?);
+            config.history.object_store =
+                Some(ObjectStoreConfig { directory, ..Default::default() });
         }
+        config.save(&node.config_file)?;
     }
     Ok(devnet)
 }
@@ -154,7 +156,7 @@ fn observe_soak(
     Ok(SoakReport::new(&history, verdict, &findings, &segments, &samples))
 }
 
-/// Every second segment has a random fault. After the last one, an empty validator joins.
+/// Every second segment has a fault, a burst or a change. After the last one, an empty validator joins.
 fn run_segments(
     devnet: &mut Devnet,
     options: &SoakOptions,
@@ -167,16 +169,29 @@ fn run_segments(
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let mut writer = csv::Writer::from_path(directory.join("segments.csv"))?;
     let mut segments = Vec::new();
+    let members = &Vec::from_iter(devnet.nodes().iter().map(|node| node.name));
+    let devnet_directory = &directory.join("devnet");
+    let upgrade_index = options.next_executable.as_ref().map(|_| segment_count / 4 * 2);
     for index in 0..=segment_count {
         let fault = match index {
-            _ if index == segment_count => Some(SoakFault::draw_join(devnet, &mut rng)),
-            _ if index % 2 == 1 => Some(SoakFault::draw(devnet, &mut rng, options.segment_s)),
+            _ if index == segment_count => Some(SoakFault::draw_join(members, &mut rng)),
+            _ if index % 2 == 1 => {
+                Some(SoakFault::draw(members, &mut rng, options.segment_s, index / 2))
+            }
+            _ if Some(index) == upgrade_index => Some(SoakFault::Upgrade),
             _ => None,
         };
         let start_s = start.elapsed().as_secs();
         let report_file = directory.join("report.json");
-        let mut bench = start_bench(options, directory, index)?;
-        let mut injector = Injector { devnet, options, outages: &mut conditions.outages };
+        let mut bench =
+            start_bench(options, directory, index, matches!(fault, Some(SoakFault::Burst)))?;
+        let mut injector = Injector {
+            devnet,
+            devnet_directory,
+            members,
+            options,
+            outages: &mut conditions.outages,
+        };
         let recovery = fault.map(|fault| injector.inject_fault(fault)).transpose();
         let recovery =
             recovery.with_context(|| format!("segment {index} with {fault:?} failed"))?;
@@ -193,10 +208,19 @@ fn run_segments(
     Ok(segments)
 }
 
-fn start_bench(options: &SoakOptions, directory: &Path, segment_index: u64) -> Result<Process> {
+fn start_bench(
+    options: &SoakOptions,
+    directory: &Path,
+    segment_index: u64,
+    is_burst: bool,
+) -> Result<Process> {
+    let (rate, pattern) = match is_burst {
+        true => (options.rate.saturating_mul(BURST_RATE_FACTOR), "bursts"),
+        false => (options.rate, "zipf"),
+    };
     let child = Command::new(options.executable.canonicalize()?)
         .args(["bench", "--dir=devnet", "--signing=agent", "--report=report.json"])
-        .arg(format!("--rate={}", options.rate))
+        .args([format!("--rate={rate}"), format!("--pattern={pattern}")])
         .arg(format!("--duration-s={}", options.segment_s))
         .arg(format!("--seed={}", options.seed.wrapping_add(segment_index)))
         .current_dir(directory)

@@ -16,7 +16,7 @@ use crate::history::History;
 
 const MAX_VALIDATOR_MEMORY_MIB: f64 = 512.0;
 const MAX_JOIN_S: f64 = 120.0;
-/// Disk and latency count as flat if the last third of the run is at most this much higher.
+/// Memory, disk and latency count as flat if the last third of the run is at most this much higher.
 const MAX_GROWTH_RATIO: f64 = 1.1;
 
 /// A row of `segments.csv`.
@@ -81,7 +81,7 @@ impl fmt::Display for Segment {
 
 /// A measured value and the greatest one that meets its target.
 struct Target {
-    description: &'static str,
+    description: String,
     value: f64,
     limit: f64,
 }
@@ -136,20 +136,15 @@ impl SoakReport {
 fn list_targets(segments: &[Segment], samples: &[Sample]) -> Vec<Target> {
     let validators: Vec<_> = samples.iter().filter(|s| s.node.role == Role::Validator).collect();
     let peak_memory_mib = validators.iter().map(|sample| sample.peak_memory_mib).max();
-    let disk_sizes: Vec<_> = validators.iter().map(|sample| sample.disk_mib as f64).collect();
     let fault_free = segments.iter().filter(|segment| segment.fault.is_none());
     let latencies: Vec<_> = fault_free.map(Segment::get_p99_ms).collect();
-    let create_target = |description, value, limit| Target { description, value, limit };
-    vec![
+    let create_target =
+        |description: &str, value, limit| Target { description: description.into(), value, limit };
+    let mut targets = vec![
         create_target(
             "peak memory of a validator in MiB",
             peak_memory_mib.map_or(f64::INFINITY, |mib| mib as f64),
             MAX_VALIDATOR_MEMORY_MIB,
-        ),
-        create_target(
-            "median disk of a validator in MiB, in the last third against the second",
-            compute_median_of_third(&disk_sizes, 2),
-            compute_median_of_third(&disk_sizes, 1) * MAX_GROWTH_RATIO,
         ),
         create_target(
             "median p99 without a fault in ms, in the last third against the first",
@@ -161,7 +156,23 @@ fn list_targets(segments: &[Segment], samples: &[Sample]) -> Vec<Target> {
             segments.last().and_then(|segment| segment.recovery_s).unwrap_or(f64::INFINITY),
             MAX_JOIN_S,
         ),
-    ]
+    ];
+    for role in [Role::Validator, Role::Producer, Role::Archive] {
+        let samples = samples.iter().filter(|sample| sample.node.role == role);
+        let sizes =
+            samples.map(|s| (s.memory_mib as f64, s.disk_mib.saturating_sub(s.filter_mib) as f64));
+        let (memory_sizes, disk_sizes): (Vec<_>, Vec<_>) = sizes.unzip();
+        for (resource, sizes) in [("memory", memory_sizes), ("disk", disk_sizes)] {
+            targets.push(create_target(
+                &format!(
+                    "median {resource} of each {role} in MiB, in the last third against the second"
+                ),
+                compute_median_of_third(&sizes, 2),
+                compute_median_of_third(&sizes, 1) * MAX_GROWTH_RATIO,
+            ));
+        }
+    }
+    targets
 }
 
 /// The thirds overlap if there are fewer than 3 `values`.

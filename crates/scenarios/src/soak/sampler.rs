@@ -26,6 +26,8 @@ pub struct Sample {
     pub disk_mib: u64,
     /// The part of `disk_mib` that is the trade index, the journal and the checkpoints.
     pub state_mib: u64,
+    /// The part of `disk_mib` that is the filters of the identity record, which grow with the chain.
+    pub filter_mib: u64,
 }
 
 /// Samples until `is_stopped` is set, and once more.
@@ -66,5 +68,6 @@ fn sample_node(node: &DevnetNode, elapsed_s: u64) -> Option<Sample> {
         peak_memory_mib: read_mib("VmHWM:")?,
         disk_mib: sum_file_sizes(&node.data_directory) >> 20,
         state_mib: sum_file_sizes(&node.data_directory.join("state")) >> 20,
+        filter_mib: sum_file_sizes(&node.data_directory.join("identities")) >> 20,
     })
 }
