@@ -1,4 +1,4 @@
-"""`_native.pyi` describes the extension module. `mypy.stubtest` checks the same in 20 s."""
+"""`_native.pyi` describes the extension module."""
 
 import ast
 import inspect

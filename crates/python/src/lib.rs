@@ -26,7 +26,7 @@ mod _native {
     #[pymodule_export]
     use crate::events::receive_event;
     #[pymodule_export]
-    use crate::reply::ProvenResult;
+    use crate::reply::{ProvenResult, list_result_columns};
     #[pymodule_export]
     use crate::submission::Submission;
 

@@ -1,8 +1,9 @@
 //! What a task returns to Python.
 
 use hinterland_client::ResultHandle;
-use hinterland_types::{Outcome, Receipt, Trade};
+use hinterland_types::{Receipt, Trade};
 use pyo3::prelude::*;
+use pyo3::types::PyString;
 use serde::Serialize;
 
 pub struct Reply {
@@ -48,15 +49,6 @@ impl From<Receipt> for ProvenResult {
 
 #[pymethods]
 impl ProvenResult {
-    /// Returns the outcome, the submitter, the height and the leaf index.
-    fn get_fields(&self) -> (String, String, u64, u32) {
-        let (outcome, submitter, height, leaf_index): (Outcome, _, _, _) = match &self.0 {
-            Source::Handle(h) => (h.outcome(), h.submitter(), h.height(), h.location().leaf_index),
-            Source::Receipt(r) => (r.result, r.submitter, r.height, r.leaf_index),
-        };
-        (outcome.to_string(), submitter.to_string(), height.0, leaf_index)
-    }
-
     fn format_trade(&self) -> String {
         let trade: &Trade = match &self.0 {
             Source::Handle(handle) => handle.trade(),
@@ -71,4 +63,23 @@ impl ProvenResult {
             Source::Receipt(receipt) => format_json(receipt),
         }
     }
+}
+
+type Strings<'py> = Vec<Bound<'py, PyString>>;
+
+/// Returns the outcomes, the submitters, the heights and the leaf indexes of `results`.
+#[pyfunction]
+pub fn list_result_columns<'py>(
+    py: Python<'py>,
+    results: Vec<Bound<'py, ProvenResult>>,
+) -> (Strings<'py>, Strings<'py>, Vec<u64>, Vec<u32>) {
+    let rows = results.iter().map(|result| {
+        let (outcome, submitter, height, leaf_index) = match &result.get().0 {
+            Source::Handle(h) => (h.outcome(), h.submitter(), h.height(), h.location().leaf_index),
+            Source::Receipt(r) => (r.result, r.submitter, r.height, r.leaf_index),
+        };
+        let outcome = PyString::intern(py, &outcome.to_string());
+        (outcome, PyString::intern(py, submitter.as_str()), height.0, leaf_index)
+    });
+    rows.collect()
 }

@@ -25,6 +25,18 @@ enum TradeState {
     Resolved(Resolution),
 }
 
+impl TradeState {
+    fn format_outcome(&self) -> String {
+        match self {
+            Self::Unknown => "unknown".to_owned(),
+            Self::Pending => "pending".to_owned(),
+            Self::Superseded => "superseded".to_owned(),
+            Self::Resolved(resolution) if resolution.is_cancelled() => "cancelled".to_owned(),
+            Self::Resolved(resolution) => resolution.outcome().to_string(),
+        }
+    }
+}
+
 #[derive(Default)]
 struct State {
     /// For each trade of the call, the index of its first occurrence, which has its state.
@@ -101,26 +113,22 @@ impl Submission {
         Self::default()
     }
 
-    /// Returns the outcome of each trade, with its final result if it has one.
+    /// Returns the outcome of each trade, the indexes of those with a final result, and the results.
     fn list_outcomes<'py>(
         &self,
         py: Python<'py>,
-    ) -> Vec<(Bound<'py, PyString>, Option<ProvenResult>)> {
+    ) -> (Vec<Bound<'py, PyString>>, Vec<usize>, Vec<ProvenResult>) {
         let state = self.lock_state();
-        let outcomes = state.first_indexes.iter().map(|&index| match &state.trades[index] {
-            TradeState::Unknown => ("unknown".to_owned(), None),
-            TradeState::Pending => ("pending".to_owned(), None),
-            TradeState::Superseded => ("superseded".to_owned(), None),
-            TradeState::Resolved(resolution @ Resolution::Final(result)) => {
-                let outcome = match resolution.is_cancelled() {
-                    true => "cancelled".to_owned(),
-                    false => result.outcome().to_string(),
-                };
-                (outcome, Some(result.clone().into()))
+        let (mut outcomes, mut indexes, mut results) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, &first_index) in state.first_indexes.iter().enumerate() {
+            let trade = &state.trades[first_index];
+            outcomes.push(PyString::intern(py, &trade.format_outcome()));
+            if let TradeState::Resolved(Resolution::Final(result)) = trade {
+                indexes.push(index);
+                results.push(result.clone().into());
             }
-            TradeState::Resolved(resolution) => (resolution.outcome().to_string(), None),
-        });
-        outcomes.map(|(outcome, result)| (PyString::intern(py, &outcome), result)).collect()
+        }
+        (outcomes, indexes, results)
     }
 
     /// Returns whether no trade is `unknown`, nor with `until_resolved` `pending`.

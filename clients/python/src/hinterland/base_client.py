@@ -148,8 +148,8 @@ class BaseClient:
         trade_list = list(trades)
 
         def parse_reply(indexes: list[int], results: list[_native.ProvenResult]) -> dict[Trade, FinalResult]:
-            pairs = zip(indexes, results, strict=True)
-            return {trade_list[index]: replies.parse_result(result) for index, result in pairs}
+            pairs = zip(indexes, replies.parse_results(results), strict=True)
+            return {trade_list[index]: result for index, result in pairs}
 
         return self._open_connection().start_call(
             lambda native, task_id: native.start_lookup(task_id, trade_list), parse_reply

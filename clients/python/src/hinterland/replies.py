@@ -1,12 +1,16 @@
 """Converts the replies of the Rust client, which has verified them."""
 
 import json
+from collections import deque
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import date
 from decimal import Decimal
+from itertools import repeat
+from typing import TypeVar
 
-from hinterland._native import ProvenResult
+from hinterland._native import ProvenResult, list_result_columns
 from hinterland.accounts import Account, AccountList, Position
 from hinterland.books import Book, Cancellation, Obligation
 from hinterland.day_heads import SettledTrades, Settlement
@@ -15,6 +19,8 @@ from hinterland.errors import InvalidTradeError
 from hinterland.open_items import OpenItem, OpenItemChange
 from hinterland.results import Confirmation, FeedBlock, FinalResult, TradeStatus
 from hinterland.trade import Trade
+
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -25,9 +31,29 @@ class FeedStart:
     current_height: int
 
 
-def parse_result(result: ProvenResult, trade: Trade | None = None) -> FinalResult:
-    """`trade` has the terms of `result`, if the caller knows them."""
-    return FinalResult(trade or Trade.from_json(json.loads(result.format_trade())), *result.get_fields(), result)
+def create_instances(cls: type[T], count: int, **columns: Iterable[object]) -> list[T]:
+    """Builds frozen dataclasses with slots from one column per field, several times faster than their constructor."""
+    instances = list(map(object.__new__, repeat(cls, count)))
+    for field_name, column in columns.items():
+        deque(map(getattr(cls, field_name).__set__, instances, column), maxlen=0)
+    return instances
+
+
+def parse_results(results: list[ProvenResult], trades: Iterable[Trade] | None = None) -> list[FinalResult]:
+    """`trades` has the terms of `results`, if the caller knows them."""
+    if trades is None:
+        trades = (Trade.from_json(json.loads(result.format_trade())) for result in results)
+    outcomes, submitters, heights, leaf_indexes = list_result_columns(results)
+    return create_instances(
+        FinalResult,
+        len(results),
+        trade=trades,
+        outcome=outcomes,
+        submitter=submitters,
+        height=heights,
+        leaf_index=leaf_indexes,
+        _source=results,
+    )
 
 
 def parse_account(value: Json, _: list[ProvenResult]) -> Account:
@@ -95,7 +121,7 @@ def parse_settled_trades(value: Json, _: list[ProvenResult]) -> SettledTrades:
 
 def parse_trade_status(value: Json, results: list[ProvenResult]) -> TradeStatus:
     pending = _parse_confirmation(value["pending"]) if "pending" in value else None
-    return TradeStatus(value["status"], next(map(parse_result, results), None), pending, value.get("height"))
+    return TradeStatus(value["status"], next(iter(parse_results(results)), None), pending, value.get("height"))
 
 
 def parse_feed_start(value: Json, _: list[ProvenResult]) -> FeedStart:
@@ -103,7 +129,7 @@ def parse_feed_start(value: Json, _: list[ProvenResult]) -> FeedStart:
 
 
 def parse_feed_page(value: Json, results: list[ProvenResult]) -> list[FeedBlock]:
-    final_results = map(parse_result, results)
+    final_results = iter(parse_results(results))
     blocks = []
     for block in value:
         awaiting = []

@@ -11,7 +11,7 @@ from hinterland.connection import Connection
 from hinterland.encoding import Json
 from hinterland.errors import HinterlandError, UnavailableError
 from hinterland.open_items import OpenItem
-from hinterland.replies import parse_result
+from hinterland.replies import create_instances, parse_results
 from hinterland.results import FinalResult
 from hinterland.trade import Identity, Trade
 
@@ -90,14 +90,18 @@ class BaseSubmission:
         return self._native
 
     def _list_resolutions(self, open_items: dict[Identity, OpenItem]) -> list[Resolution]:
-        return [
-            Resolution(trade, outcome, parse_result(result, trade))
-            if result
-            else Resolution(
-                trade, outcome, None, open_items.get(trade.identity) if outcome in ("pending", "mismatch") else None
-            )
-            for trade, (outcome, result) in zip(self._trades, self._get_native().list_outcomes(), strict=True)
-        ]
+        trades = self._trades
+        outcomes, indexes, proven = self._get_native().list_outcomes()
+        results: list[FinalResult | None] = [None] * len(trades)
+        for index, result in zip(indexes, parse_results(proven, map(trades.__getitem__, indexes)), strict=True):
+            results[index] = result
+        items = (
+            open_items.get(trade.identity) if outcome in ("pending", "mismatch") else None
+            for trade, outcome in zip(trades, outcomes, strict=True)
+        )
+        return create_instances(
+            Resolution, len(trades), trade=trades, outcome=outcomes, result=results, open_item=items
+        )
 
     def _select_timeout_ms(self, timeout_s: float | None) -> int:
         return select_timeout_ms(self._connection.chain.parameters["block_interval_ms"], timeout_s)
