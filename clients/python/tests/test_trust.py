@@ -83,9 +83,10 @@ def test_trusted_block_advances_from_genesis(devnet, tmp_path):
     paths[1].write_text(
         json.dumps({"format_version": 1, "chain_id": chain_id, "epoch_proofs": [], "latest_block": block})
     )
-    with Client(Chain.load(*paths), devnet.load_signer("exchange")) as client:
+    chain = Chain.load(*paths)
+    with Client(chain, devnet.load_signer("exchange")) as client:
         height = settle_trade(client, create_trade())["height"]
-    assert Chain.load(*paths).trusted_block.ref.height >= height
+    assert chain.trusted_block.ref.height >= height
 
 
 def test_client_warns_and_continues_if_it_cannot_write_the_file(devnet, tmp_path, caplog):

@@ -174,19 +174,19 @@ class Chain:
         except (ValueError, RecursionError) as error:
             raise VerificationError(f"{genesis_file}: {error}") from error
         chain.trust_file = Path(trust_file).absolute() if trust_file else find_trust_file(Path(genesis_file), chain.id)
-        chain.trusted_block = chain._read_trust_file()
+        chain.merge_trust_file()
         return chain
 
-    def _read_trust_file(self) -> TrustedBlock | None:
-        """Adds the epochs of the trust file, and returns its block unless that contradicts this chain."""
+    def merge_trust_file(self) -> None:
+        """Adds the epochs of the trust file, and trusts its block unless that contradicts this chain."""
         if self.trust_file is None:
-            return None
+            return
         try:
             proofs, value = read_trust_file(self.trust_file, self.id)
             for proof in proofs:
                 self.add_epoch_proof(proof)
             if value is None:
-                return None
+                return
             block = TrustedBlock(value.pop("epoch"), BlockRef(**value))
             self._check_block(block)
         except (ValueError, RecursionError) as error:
@@ -194,7 +194,7 @@ class Chain:
                 f"the trust file {self.trust_file} is invalid or contradicts this Chain: {error}. Replace it with a "
                 "backup, or delete it and run `hinterland trust import` with the operators' trust file, if any"
             ) from error
-        return block
+        self.trusted_block = block
 
     @property
     def epoch(self) -> int:

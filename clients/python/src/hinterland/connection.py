@@ -91,6 +91,10 @@ class Connection:
         if native and not self.is_inherited:
             native.close()
             self._copy_epochs(native)
+            try:
+                self.chain.merge_trust_file()
+            except (HinterlandError, OSError) as error:
+                logger.warning("the Chain keeps its trusted block: %s", error)
 
     def start_call(
         self, start: Callable[[_native.Connection, int], _native.Task], parse_reply: ReplyParser[T]
