@@ -66,7 +66,7 @@ impl Unmatched {
         let Some(signer) = queued.signer_index.filter(|_| is_paced) else { return false };
         let participant = self.get_participant(signer);
         // A counterparty that has yet to reach a burst in its backlog also seems to withhold it.
-        let free_count = (pool_size * 3 / 4).saturating_sub(self.count_confirmations());
+        let free_count = (pool_size * 3 / 4).saturating_sub(self.count_units());
         let counts_withheld = is_congested
             && free_count < pool_size / 4
             && participant.unmatched_count > free_count / WITHHELD_SHARE_DIVISOR;

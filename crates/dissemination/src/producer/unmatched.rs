@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, IdentityDigest, Intent, Nonce};
+use hinterland_types::{Batch, IdentityDigest, Intent, Nonce, count_quota_units};
 
 use super::readiness::{BatchNumber, Readiness};
 use crate::context::Context;
@@ -31,6 +31,7 @@ type PairKey = [u32; 2];
 struct Confirmation {
     pair: PairKey,
     block_number: u32,
+    quota_units: u8,
     /// Its batch, unless its counterparty seems to withhold it.
     awaiting_batch: Option<BatchNumber>,
 }
@@ -85,6 +86,8 @@ pub(super) struct Totals {
 #[derive(Default)]
 pub(super) struct Unmatched {
     confirmations: HashMap<u64, Confirmation>,
+    /// The quota that they use once they are all pending.
+    unit_count: usize,
     pairs: HashMap<PairKey, Pair>,
     /// By participant index.
     participants: Vec<Participant>,
@@ -105,6 +108,10 @@ fn decay_count(count: &mut usize) {
 impl Unmatched {
     pub fn count_confirmations(&self) -> usize {
         self.confirmations.len()
+    }
+
+    pub fn count_units(&self) -> usize {
+        self.unit_count
     }
 
     pub fn totals(&self) -> Totals {
@@ -153,8 +160,11 @@ impl Unmatched {
                     self.totals.surplus += usize::from(is_awaited);
                     awaited_count += usize::from(is_awaited);
                     let awaiting_batch = is_awaited.then_some(batch_number);
+                    let quota_units = count_quota_units(&batch.get_trade(trade_index));
+                    self.unit_count += usize::from(quota_units);
                     entry.insert(Confirmation {
                         pair,
+                        quota_units,
                         block_number: self.block_number,
                         awaiting_batch,
                     });
@@ -183,6 +193,7 @@ impl Unmatched {
         confirmation: Confirmation,
         second_signer: Option<usize>,
     ) {
+        self.unit_count -= usize::from(confirmation.quota_units);
         if let Some(number) = confirmation.awaiting_batch {
             self.readiness.record_match(now, number);
         }
@@ -226,9 +237,10 @@ impl Unmatched {
 
     /// The caller recomputes the surpluses.
     fn remove_old_confirmations(&mut self) {
-        self.confirmations.retain(|_, Confirmation { pair, block_number, .. }| {
+        self.confirmations.retain(|_, Confirmation { pair, block_number, quota_units, .. }| {
             let is_old = self.block_number.wrapping_sub(*block_number) >= MAX_AGE;
             if is_old {
+                self.unit_count -= usize::from(*quota_units);
                 self.pairs.get_mut(pair).expect("every confirmation is counted").unmatched_count -=
                     1;
             }

@@ -9,9 +9,7 @@ mod group;
 mod group_entry;
 mod level;
 
-use hinterland_types::{
-    Confirmation, Hash, IdentityDigest, Name, OpenItemCursor, QuarterHour, TradeRef,
-};
+use hinterland_types::{Confirmation, Hash, IdentityDigest, Name, OpenItemCursor, QuarterHour};
 
 pub(crate) use self::draft::PendingDraft;
 use self::group::{BatchOrigin, get_group_key};
@@ -19,16 +17,7 @@ pub(crate) use self::group_entry::GroupEntry;
 use self::level::{Levels, RecordIndex};
 use crate::identity_table::Identified;
 use crate::trie::Trie;
-
-/// The bytes of a `trade_id` that one unit of `pending_quota` covers.
-const TRADE_ID_BYTES_PER_UNIT: usize = 40;
-
-/// Returns the units of `pending_quota` that a pending confirmation of `trade` uses, from 1 to 10.
-/// They depend on its identity alone, so a replacement needs no quota.
-#[inline]
-pub(crate) fn count_quota_units(trade: &TradeRef) -> u8 {
-    trade.trade_id_bytes().len().div_ceil(TRADE_ID_BYTES_PER_UNIT) as u8
-}
+pub(crate) use hinterland_types::count_quota_units;
 
 /// All of a pending confirmation but its trade.
 #[derive(Clone, Copy)]

@@ -207,12 +207,31 @@ fn withheld_confirmations_count_in_a_congestion_once_they_fill_half_of_the_pool(
 }
 
 #[test]
+fn long_trade_ids_fill_the_pool_sooner_and_a_fuller_pool_leaves_less_to_each_signer() {
+    let mut streams = Streams::start();
+    streams.record_trades(1, [1, 2], 0..4_000);
+    let mut fill_pool = |batch_numbers: Range<usize>| {
+        for number in batch_numbers {
+            let create_trade =
+                |index| FIXTURE.create_trade(&format!("{number:0200}{index:0200}"), 2, 3);
+            let trades = (0..100).map(create_trade).collect();
+            let batch = FIXTURE.sign_batch(get_utility_name(3), Slot(60), trades);
+            streams.unmatched.record_batch(&streams.context, &batch);
+        }
+        streams.unmatched.handle_final_block();
+        streams.is_ahead(1, [1, 2], 4_000)
+    };
+    assert_eq!([fill_pool(0..300), fill_pool(300..350)], [false, true]);
+}
+
+#[test]
 fn unmatched_confirmations_are_forgotten() {
     let mut streams = Streams::start();
     streams.record_trades(1, [0, 1], 1_000..2_000);
     for expected in [1_000, 0] {
         (0..100).for_each(|_| streams.unmatched.handle_final_block());
         assert_eq!(streams.unmatched.count_confirmations(), expected);
+        assert_eq!(streams.unmatched.count_units(), expected);
     }
     assert_eq!(streams.unmatched.totals().active_count, 0);
 }
