@@ -200,6 +200,7 @@ impl Producer {
             trade_count = header.trade_count,
             batch_count = block.batches().len(),
             size_limit = self.get_size_limit(context, &[]),
+            replay_capacity = self.quorum.replay_capacity(),
             backlog_size = self.pool.size(),
             unmatched_count = self.unmatched.count_confirmations(),
             surplus = self.unmatched.totals().surplus,
