@@ -148,6 +148,10 @@ struct BenchmarkArgs {
 struct DeploymentArgs {
     #[arg(long, value_name = "N", default_value_t = 100, value_parser = value_parser!(u16).range(1..=10_000))]
     validators: u16,
+    #[arg(long, value_name = "N", default_value_t = 7, value_parser = value_parser!(u16).range(1..))]
+    producers: u16,
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..))]
+    leaders: u16,
     #[arg(long, value_name = "N", default_value_t = 0)]
     archives: u16,
     /// Gives each validator one core, or this many, that no other process uses.
@@ -298,6 +302,8 @@ impl DeploymentArgs {
             profile: Profile::Ordinary,
             devnet: DevnetOptions {
                 validator_count: self.validators,
+                producer_count: self.producers,
+                leader_count: self.leaders,
                 archive_count: self.archives,
                 participant_count: self.participants,
                 ..DevnetOptions::default()
