@@ -44,7 +44,7 @@ impl Acknowledger {
     }
 
     pub fn record_replay(&mut self, context: &Context, header: &BlockHeader, duration: Duration) {
-        let budget = context.get_slot_budget() * 4 / 5;
+        let budget = get_replay_budget(context);
         let replay =
             Replay { size: header.confirmation_count, trade_count: header.trade_count, duration };
         self.capacity.update(context.chain.parameters(), replay, budget);
@@ -95,6 +95,16 @@ impl Acknowledger {
     }
 }
 
+pub(crate) fn get_replay_budget(context: &Context) -> Duration {
+    context.get_slot_budget() * 4 / 5
+}
+
+/// Returns how many confirmations execute within `budget`, if `count` take `duration`.
+pub(crate) fn scale_to_budget(count: u32, duration: Duration, budget: Duration) -> u32 {
+    let scaled = u128::from(count) * budget.as_micros() / duration.as_micros().max(1);
+    scaled.try_into().unwrap_or(u32::MAX)
+}
+
 struct Replay {
     size: u32,
     /// The trades that have got a result.
@@ -112,17 +122,15 @@ struct ReplayCapacity {
 impl ReplayCapacity {
     fn update(&mut self, parameters: &Parameters, replay: Replay, budget: Duration) {
         let Replay { size, trade_count, duration } = replay;
-        let scale_to_budget = |count: u32| {
-            let scaled = u128::from(count) * budget.as_micros() / duration.as_micros().max(1);
-            scaled.min(parameters.max_block_size.into()) as u32
-        };
+        let get_capacity =
+            |count| scale_to_budget(count, duration, budget).min(parameters.max_block_size);
         let is_overrun = size > 0 && duration > budget;
         self.recent_overruns = self.recent_overruns << 1 | u16::from(is_overrun);
         // Fixed costs dominate a small block, so one that is in time proves no lack of capacity.
         let is_small = size < self.estimate.min(parameters.base_block_size) / 2;
         let min_estimate = if is_small && !is_overrun { self.estimate } else { MIN_SIZE_LIMIT };
         // A confirmation that becomes pending costs less than the one that matches it.
-        let proven = scale_to_budget(trade_count.saturating_mul(2));
+        let proven = get_capacity(trade_count.saturating_mul(2));
         // The cost also varies between blocks, so near the capacity the estimate rises at most halfway to
         // twice this block's size. A single overrun may be a pause of the machine.
         let max_estimate = if self.recent_overruns.count_ones() > 1 {
@@ -131,7 +139,7 @@ impl ReplayCapacity {
         } else {
             proven.max(self.estimate.saturating_mul(2))
         };
-        self.estimate = scale_to_budget(size).max(min_estimate).min(max_estimate);
+        self.estimate = get_capacity(size).max(min_estimate).min(max_estimate);
     }
 }
 

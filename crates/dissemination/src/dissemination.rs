@@ -365,6 +365,9 @@ impl Dissemination {
         if let Some(acknowledger) = &mut self.acknowledger {
             acknowledger.record_replay(&self.context, block.header(), duration);
         }
+        if let Some(producer) = &mut self.producer {
+            producer.record_replay(&self.context, block.header(), duration);
+        }
     }
 
     pub fn handle_final_block(&mut self, block: &Arc<Block>) {

@@ -7,6 +7,7 @@ use hinterland_types::clock::Instant;
 use hinterland_types::{Authority, Batch};
 
 use super::outcomes::InclusionLimit;
+use super::pacing::Congestion;
 use super::queued_batch::QueuedBatch;
 use super::relays::Relays;
 use super::{Producer, get_authority};
@@ -16,8 +17,8 @@ use crate::store::{ChunkStore, Stream};
 
 /// A batch is not sent while another stream's unacknowledged copy is younger than this.
 const COPY_TIMEOUT: Duration = Duration::from_millis(500);
-/// Signers are paced for this long after the latest sign of congestion.
-const CONGESTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// With fewer unexecuted blocks in the streams, the next block may not be full.
+const CONGESTED_BLOCK_COUNT: usize = 2;
 /// The interval at which paused signers and deferred batches get another turn.
 const DEFERRAL_TIME: Duration = Duration::from_millis(50);
 
@@ -40,9 +41,6 @@ impl Producer {
         if context.now() >= self.resume_at {
             self.resume_at = context.now() + DEFERRAL_TIME;
             self.queue.resume_batches();
-            if self.is_congested(context) {
-                self.congested_until = context.now() + CONGESTION_TIMEOUT;
-            }
         }
         let run_bytes = self.stream.estimate_run_bytes();
         let min_bytes = if context.now() >= self.flush_at { 1 } else { run_bytes };
@@ -89,13 +87,19 @@ impl Producer {
         let mut byte_count = 0;
         let run_bytes = self.stream.estimate_run_bytes();
         let backlog = self.get_backlog_limits(context);
-        let is_congested = context.now() < self.congested_until;
+        let congestion = self.get_congestion(context);
         while self.queue.peek_batch().is_some() {
             let is_eligible = |queued: &QueuedBatch| {
                 backlog.has_space(&self.pool, &self.unmatched, queued)
-                    && !self.unmatched.is_ahead(context, queued, is_congested)
+                    && !self.unmatched.is_ahead(context, queued, congestion)
             };
-            if !self.queue.promote_batch(is_eligible) {
+            // Without sequence numbers, only its counterparts show which batch is the oldest.
+            let is_awaited = |queued: &QueuedBatch| {
+                self.unmatched.is_mostly_matched(queued) && is_eligible(queued)
+            };
+            let has_awaited =
+                congestion != Congestion::None && self.queue.promote_batch(is_awaited);
+            if !has_awaited && !self.queue.promote_batch(is_eligible) {
                 self.queue.pause_signer();
                 continue;
             }
@@ -115,9 +119,14 @@ impl Producer {
         batches
     }
 
-    /// Returns whether the links or the blocks carry less than is offered.
-    fn is_congested(&self, context: &Context) -> bool {
-        self.quorum.is_saturated(context) || self.pool.size() > self.get_size_limit(context, &[])
+    fn get_congestion(&self, context: &Context) -> Congestion {
+        if self.pool.size() > CONGESTED_BLOCK_COUNT * self.get_size_limit(context, &[]) {
+            Congestion::Blocks
+        } else if self.quorum.is_saturated(context) {
+            Congestion::Links
+        } else {
+            Congestion::None
+        }
     }
 
     /// Returns whether another stream is delivering `batch`, or it is a participant's transaction that

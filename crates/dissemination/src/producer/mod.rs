@@ -24,10 +24,11 @@ mod tests;
 mod unmatched;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use hinterland_types::clock::Instant;
 use hinterland_types::{
-    Authority, Batch, Block, Chain, Directory, Height, Name, NodeId, ProducerIndex,
+    Authority, Batch, Block, BlockHeader, Chain, Directory, Height, Name, NodeId, ProducerIndex,
     RECENT_SIZE_COUNT, SigningKey, Slot, Transaction,
 };
 
@@ -61,8 +62,6 @@ pub(crate) struct Producer {
     flush_at: Instant,
     /// When the paused signers and the deferred batches get another turn.
     resume_at: Instant,
-    /// Until when signers are paced, unless congestion continues.
-    congested_until: Instant,
     stream: OwnStream,
     quorum: QuorumTracker,
     overdue: OverdueMonitor,
@@ -82,7 +81,6 @@ impl Producer {
             queue: Queue::default(),
             flush_at: Instant::default(),
             resume_at: Instant::default(),
-            congested_until: Instant::default(),
             stream: OwnStream::new(index, stream_key, compresses_runs),
             quorum: QuorumTracker::default(),
             overdue: OverdueMonitor::default(),
@@ -107,6 +105,10 @@ impl Producer {
         acknowledgement: &Acknowledgement,
     ) {
         self.quorum.handle_acknowledgement(now, store, validator, acknowledgement);
+    }
+
+    pub fn record_replay(&mut self, context: &Context, header: &BlockHeader, duration: Duration) {
+        self.outcomes.record_replay(context, header, duration);
     }
 
     pub fn record_request(&mut self, item: &Item) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hinterland_types::clock::Instant;
 use hinterland_types::{Block, BlockHeader, ProducerIndex};
 
-use crate::acknowledgement::MIN_SIZE_LIMIT;
+use crate::acknowledgement::{MIN_SIZE_LIMIT, get_replay_budget, scale_to_budget};
 use crate::context::Context;
 use crate::{Item, Manifest};
 
@@ -18,6 +18,8 @@ const CAUTION_TIME: Duration = Duration::from_secs(30);
 /// A repetition within this time doubles the number of blocks that take only the own stream.
 const REPETITION_TIME: Duration = Duration::from_secs(60);
 const MAX_RESTRICTED_BLOCKS: u32 = 8;
+/// How long this producer's own replay of a large block limits the blocks that it builds.
+const OWN_CAPACITY_LIFETIME: Duration = Duration::from_secs(2);
 
 /// How much of the other producers' streams a block may include.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,6 +63,8 @@ pub(super) struct Outcomes {
     /// Half of the latest full block that was late or abandoned, or a quarter more than the largest
     /// final block since then.
     size_limit: Option<usize>,
+    /// When this producer last replayed a large block, and the size that it would execute in time.
+    own_capacity: Option<(Instant, u32)>,
     /// The fallback blocks since this producer's last final regular one. If any but the first replaces
     /// a block of this producer, `size_limit` may fall below `base_block_size`.
     fallback_count: u32,
@@ -73,6 +77,21 @@ pub(super) struct Outcomes {
 impl Outcomes {
     pub fn size_limit(&self) -> Option<usize> {
         self.size_limit
+    }
+
+    /// A build takes about as long as a replay, and a producer may be slower than the validators.
+    pub fn record_replay(&mut self, context: &Context, header: &BlockHeader, duration: Duration) {
+        let base_block_size = context.chain.parameters().base_block_size;
+        if header.confirmation_count > base_block_size {
+            let capacity =
+                scale_to_budget(header.confirmation_count, duration, get_replay_budget(context));
+            self.own_capacity = Some((context.now(), capacity.max(base_block_size)));
+        }
+    }
+
+    pub fn find_own_capacity(&self, now: Instant) -> Option<u32> {
+        let (replayed_at, capacity) = self.own_capacity?;
+        (now < replayed_at + OWN_CAPACITY_LIFETIME).then_some(capacity)
     }
 
     pub fn get_inclusion_limit(&self, now: Instant) -> InclusionLimit {

@@ -20,6 +20,9 @@ const MIN_POOL_SIZE: usize = 10 * MAX_BATCH_CONFIRMATIONS;
 /// The bounds on the part of an allowance that is equal for all. The upper allows one full batch.
 const MIN_BASE_ALLOWANCE: usize = 32;
 const MAX_BASE_ALLOWANCE: usize = 3 * MAX_BATCH_CONFIRMATIONS / 2;
+/// While blocks are full, a signer waits from this fraction of its allowance on. A trade whose sides execute in
+/// different blocks costs every node more CPU time.
+const FULL_BLOCK_DIVISOR: usize = 3;
 /// A batch waits at most this long, unless its counterparties are catching up. Its result then
 /// follows within 5 s.
 const MAX_WAIT: Duration = Duration::from_secs(3);
@@ -29,6 +32,14 @@ const WITHHELD_SHARE_DIVISOR: usize = 12;
 /// Nobody waits for a counterparty without a batch in this time, because it may be waiting too. A
 /// client backs off for up to 1 s.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// What is full. In a congestion, holding a batch back costs no goodput.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Congestion {
+    None,
+    Links,
+    Blocks,
+}
 
 pub(super) fn get_pool_size(context: &Context) -> usize {
     (context.directory.settings().pending_quota as usize).clamp(MIN_POOL_SIZE, MAX_POOL_SIZE)
@@ -60,7 +71,13 @@ impl Unmatched {
 
     /// Returns whether `queued` would take its signer too far ahead of its counterparties. Without
     /// congestion, that matters only if the counterparties are far behind, as when a client is slow.
-    pub fn is_ahead(&self, context: &Context, queued: &QueuedBatch, is_congested: bool) -> bool {
+    pub fn is_ahead(
+        &self,
+        context: &Context,
+        queued: &QueuedBatch,
+        congestion: Congestion,
+    ) -> bool {
+        let is_congested = congestion != Congestion::None;
         let pool_size = get_pool_size(context);
         let is_paced = is_congested || self.totals().surplus > pool_size / 4;
         let Some(signer) = queued.signer_index.filter(|_| is_paced) else { return false };
@@ -76,8 +93,13 @@ impl Unmatched {
         // also exceed it, or two signers with large batches would wait for each other.
         let is_next = (participant.latest_nonce)
             .is_none_or(|latest| queued.batch.nonce().get_sequence_distance(latest) <= 1);
-        let max_growth = match self.get_allowance(context, participant).checked_sub(surplus) {
-            Some(remainder) if is_next => remainder + participant.recent_match_count,
+        let allowance = self.get_allowance(context, participant);
+        let max_surplus = match congestion {
+            Congestion::Blocks => (allowance / FULL_BLOCK_DIVISOR).max(MIN_BASE_ALLOWANCE),
+            _ => allowance,
+        };
+        let max_growth = match max_surplus.checked_sub(surplus) {
+            Some(_) if is_next => allowance - surplus + participant.recent_match_count,
             Some(remainder) => remainder / context.chain.count_nodes(Role::Producer),
             None => 0,
         };

@@ -69,7 +69,8 @@ impl Producer {
         let base_block_size = context.chain.parameters().base_block_size;
         let capacity = self.quorum.replay_capacity().unwrap_or(base_block_size);
         let signer_limit = (capacity / SIGNER_SHARE_DIVISOR).max(base_block_size);
-        let mut size_limit = self.get_size_limit(context, ancestors);
+        let own_capacity = self.outcomes.find_own_capacity(context.now()).unwrap_or(u32::MAX);
+        let mut size_limit = self.get_size_limit(context, ancestors).min(own_capacity as usize);
         if is_limited {
             let share = capacity as usize / context.chain.count_nodes(Role::Producer);
             size_limit = size_limit.min(share.max(MIN_SIZE_LIMIT as usize));

@@ -1,12 +1,11 @@
 //! Admission, the order of the signers, and the limits on a block in an overload.
 
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use hinterland_types::clock::Time;
 use hinterland_types::testing::{FIXTURE_GENESIS_TIME, Fixture, FixtureConfig, get_utility_name};
 use hinterland_types::{
-    BatchContent, BlockHeader, Intent, Nonce, Regions, SessionId, Topology, compute_payload_root,
+    BatchContent, Intent, Nonce, Regions, SessionId, Topology, compute_payload_root,
 };
 
 use super::outcomes::InclusionLimit;
@@ -248,6 +247,23 @@ fn late_or_abandoned_full_block_halves_the_size_limit_until_a_larger_block_is_fi
         assert_eq!(outcomes.size_limit(), expected);
         outcomes.handle_final_block(&mut context, &sign_block(2, 80_000, Vec::new()));
         assert_eq!(outcomes.size_limit(), expected.map(|_| 100_000));
+    }
+}
+
+#[test]
+fn own_replay_of_a_large_block_limits_the_builds_for_2_s() {
+    for (size, duration_ms, expected) in
+        [(100_000, 800, Some(50_000)), (7_000, 4_000, Some(6_000)), (6_000, 800, None)]
+    {
+        let mut outcomes = Outcomes::default();
+        let block = sign_block(1, size, Vec::new());
+        outcomes.record_replay(
+            &create_context(),
+            block.header(),
+            Duration::from_millis(duration_ms),
+        );
+        let find_at = |time_ms| outcomes.find_own_capacity(Instant(Duration::from_millis(time_ms)));
+        assert_eq!([1_999, 2_000].map(find_at), [expected, None]);
     }
 }
 

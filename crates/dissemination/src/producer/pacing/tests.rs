@@ -51,7 +51,8 @@ impl Streams {
 
     fn is_batch_ahead(&self, batch: Arc<Batch>, is_congested: bool) -> bool {
         let queued = QueuedBatch::new(&create_context(), batch);
-        self.unmatched.is_ahead(&self.context, &queued, is_congested)
+        let congestion = if is_congested { Congestion::Blocks } else { Congestion::None };
+        self.unmatched.is_ahead(&self.context, &queued, congestion)
     }
 }
 
@@ -64,6 +65,15 @@ fn signer_is_ahead_until_its_counterparty_follows_and_only_in_a_congestion() {
     assert!(!streams.is_batch_ahead(sign_trades(1, [0, 1], 4_000..5_000), false));
     streams.record_trades(0, [0, 1], 1_000..4_000);
     assert!(!streams.is_ahead(1, [0, 1], 4_000));
+}
+
+#[test]
+fn signer_waits_from_a_third_of_its_allowance_on_while_blocks_are_full() {
+    for (surplus, expected) in [(500, false), (700, true)] {
+        let mut streams = Streams::start();
+        streams.record_trades(1, [0, 1], 1_000..1_000 + surplus);
+        assert_eq!(streams.is_ahead(1, [0, 1], 2_000), expected, "surplus is {surplus}");
+    }
 }
 
 #[test]
@@ -191,7 +201,7 @@ fn only_the_next_batch_of_a_signer_may_use_up_its_allowance() {
         streams.unmatched.record_batch(&streams.context, &sign_numbered(number, 1));
     }
     let is_ahead = |(number, size)| streams.is_batch_ahead(sign_numbered(number, size), true);
-    let cases = [(4, 1_000), (6, 1_000), (7, 1_000), (7, 100)];
+    let cases = [(4, 1_000), (6, 1_000), (7, 1_000), (7, 50)];
     assert_eq!(cases.map(is_ahead), [false, false, true, false]);
 }
 
@@ -213,8 +223,8 @@ fn long_trade_ids_fill_the_pool_sooner_and_a_fuller_pool_leaves_less_to_each_sig
     let mut fill_pool = |batch_numbers: Range<usize>| {
         for number in batch_numbers {
             let create_trade =
-                |index| FIXTURE.create_trade(&format!("{number:0200}{index:0200}"), 2, 3);
-            let trades = (0..100).map(create_trade).collect();
+                |index| FIXTURE.create_trade(&format!("{number:050}{index:050}"), 2, 3);
+            let trades = (0..333).map(create_trade).collect();
             let batch = FIXTURE.sign_batch(get_utility_name(3), Slot(60), trades);
             streams.unmatched.record_batch(&streams.context, &batch);
         }
