@@ -93,7 +93,8 @@ pub struct Tracker<R> {
     /// The submissions that have not been in a batch yet, in order.
     unsigned: VecDeque<EntryKey>,
     /// The submissions to sign again, by intent and sequence number, because a batch has one intent.
-    /// They precede the new ones, which would otherwise take the released quota.
+    /// They precede the new ones, which would otherwise take the released quota. Withdrawals wait here
+    /// from the start, because the other party could match their trades during a backlog.
     repetitions: BTreeMap<(Intent, u64), EntryKey>,
     /// The submissions that wait for an earlier one with the same identity and other terms or
     /// another intent to execute. Batches can overtake each other, which must not reverse a correction.
@@ -457,7 +458,14 @@ impl<R> Tracker<R> {
             self.entries[earlier_key].is_superseded |= is_superseded;
             self.mark_corrected(earlier_key);
         }
-        if must_wait || needs_time { self.deferred.push(key) } else { self.unsigned.push_back(key) }
+        let Entry { intent, sequence, .. } = self.entries[key];
+        if must_wait || needs_time {
+            self.deferred.push(key);
+        } else if intent == Intent::Withdraw {
+            self.repetitions.insert((intent, sequence), key);
+        } else {
+            self.unsigned.push_back(key);
+        }
     }
 
     fn remove_entry(&mut self, key: EntryKey) -> QueuedTrade<R> {

@@ -1,5 +1,7 @@
 //! A replacement beside the later correction of another process with the same key.
 
+use std::collections::BTreeSet;
+
 use std::sync::Arc;
 
 use hinterland_types::Outcome::{Mismatch, NotPending, Settled};
@@ -7,6 +9,7 @@ use hinterland_types::testing::FixtureConfig;
 use hinterland_types::{Batch, BatchContent, Intent, Nonce, Parameters, Slot};
 
 use super::harness::Harness;
+use crate::router::Reply;
 
 const REPLACEMENT_TAG: u64 = 1;
 
@@ -159,4 +162,19 @@ fn a_first_block_that_may_precede_a_stall_gives_no_confirmation_its_order() {
     assert!(harness.sent.iter().all(|sent| sent.time_ms > 1_000));
     harness.run_until(2_000);
     assert!(!harness.sent.is_empty());
+}
+
+#[test]
+fn withdrawal_passes_the_unsigned_backlog() {
+    let mut harness = Harness::new();
+    harness.replies = [Some(Reply::Overloaded); 7];
+    harness.submit_trades(0..100_000);
+    harness.run_until(600);
+    let signed_count = BTreeSet::from_iter(harness.sent.iter().map(|sent| sent.batch.id())).len();
+    harness.submit_with_intent(harness.create_trade("wrong", 1), Intent::Withdraw, 100_000);
+    harness.sent.clear();
+    harness.replies = [Some(Reply::Accepted); 7];
+    harness.run_until(2_000);
+    let index = harness.sent.iter().position(|sent| sent.batch.intent() == Intent::Withdraw);
+    assert!(signed_count < 50 && index == Some(signed_count), "{index:?} of {signed_count}");
 }
