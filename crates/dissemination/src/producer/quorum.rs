@@ -23,8 +23,6 @@ const UPDATES_PER_PERIOD: u32 = 10;
 /// After f failures a quorum needs the slowest validator. It holds a stream back only once it is this
 /// far behind the others (`journal/measurements/bare-quorum.md`).
 const STRAGGLER_ALLOWANCE: Duration = Duration::from_millis(300);
-/// At most one in this many relays is spared for being slow, because the others' links carry its share.
-const SLOW_RELAY_DIVISOR: usize = 6;
 /// The time constant of the mean lag. The members' flushes before a slot queue for a shorter time.
 const LAG_SMOOTHING_TIME: Duration = Duration::from_millis(250);
 
@@ -286,15 +284,14 @@ impl QuorumTracker {
             && self.estimate_report_interval(context) == context.get_acknowledgement_period()
     }
 
-    /// Removes the validators of one group that replay at under two thirds of its median speed. After f
-    /// failures every block waits for them, and relaying takes a sixth of their processor time.
-    pub fn remove_slow_relays(&self, relays: &mut Vec<NodeId>) {
-        let max_count = relays.len() / SLOW_RELAY_DIVISOR;
+    /// Removes the validators of one group that replay at under two thirds of its median speed, down to
+    /// `min_count`. Their copies are the latest, and after f failures every block waits for them.
+    pub fn remove_slow_relays(&self, relays: &mut Vec<NodeId>, min_count: usize) {
         let get_capacity = |relay: &NodeId| Some((self.latest_reports.get(relay)?.1, *relay));
         let mut capacities = Vec::from_iter(relays.iter().filter_map(get_capacity));
         capacities.sort_unstable();
         let Some(&(median, _)) = capacities.get(capacities.len() / 2) else { return };
-        capacities.truncate(max_count);
+        capacities.truncate(relays.len().saturating_sub(min_count));
         capacities.retain(|&(capacity, _)| capacity < median / 3 * 2);
         relays.retain(|relay| capacities.iter().all(|(_, slow)| slow != relay));
     }

@@ -24,6 +24,9 @@ const MIN_RELAY_COUNT: usize = 4;
 const MAX_DIRECT_BYTES_PER_S: usize = 250_000;
 /// The groups take turns of this many chunks to supply the first members of the rows.
 const CHUNKS_PER_ROW_TURN: usize = 32;
+/// Slow validators are spared only while at most one in this many relays nothing, because the others' links
+/// carry their share.
+const SLOW_RELAY_DIVISOR: usize = 6;
 
 /// Returns the index of the second relay of the chunk whose first relay is at `turn % relay_count`.
 ///
@@ -186,6 +189,7 @@ impl Relays {
             let mut relays = group.validators.clone();
             relays.shuffle(&mut random);
             relays.retain(|&validator| context.receives_streams(validator));
+            let min_count = relays.len() - relays.len() / SLOW_RELAY_DIVISOR;
             // The others then relay at most twice as much.
             let is_current =
                 |validator: &NodeId| context.lags.get_peer_lag(*validator) == Lag::None;
@@ -195,7 +199,7 @@ impl Relays {
                 relays.retain(is_current);
             }
             if !quorum.is_saturated(context) {
-                quorum.remove_slow_relays(&mut relays);
+                quorum.remove_slow_relays(&mut relays, min_count);
             }
             let mut times: Vec<_> = relays.iter().copied().map(get_time).collect();
             let is_small = times.len() < MIN_RELAY_COUNT;
