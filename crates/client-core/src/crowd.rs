@@ -12,7 +12,7 @@ use crate::clock::{Now, get_slot_time};
 
 const MIN_MEMBER_COUNT: u32 = 500;
 /// About the CPU time that a node spends on a small batch and its trades.
-const SPREAD_PER_MEMBER: Duration = Duration::from_micros(50);
+const SPREAD_PER_MEMBER: Duration = Duration::from_micros(40);
 /// A small block lowers the estimate by one part in this number, so it outlasts a stall's empty blocks.
 const SIZE_DECAY_DIVISOR: u32 = 16;
 /// A block is late this long after the next slot's start. By then a backup's block has arrived.

@@ -23,7 +23,7 @@ const RESEND_MARGIN: Duration = Duration::from_millis(12);
 const MIDDLE_MARGIN: Duration = Duration::from_millis(20);
 /// Between sites, an only flush leaves time for the relays' queues, because a late one delays all of a
 /// member's trades by a block (`journal/measurements/bare-quorum.md`).
-const DISTANT_MARGIN: Duration = Duration::from_millis(50);
+const DISTANT_MARGIN: Duration = Duration::from_millis(30);
 /// With a shorter block interval a missed slot costs less than the signatures of further batches.
 const MIN_SPLIT_INTERVAL: Duration = Duration::from_millis(200);
 /// Between sites, a flush leaves a random fraction of the spare time for queues and retransmissions.

@@ -66,7 +66,7 @@ fn only_flush_between_sites_goes_to_a_near_producer_equally_early_for_every_prim
             .contains(&ProducerIndex(index))),
         "a distant producer has timed out"
     );
-    assert!(sent[1..].iter().all(|batch| (90..140).contains(&batch.0)), "batches {sent:?}");
+    assert!(sent[1..].iter().all(|batch| (70..115).contains(&batch.0)), "batches {sent:?}");
     assert!((SLOT_COUNT..=SLOT_COUNT + 1).contains(&(sent.len() as u64)), "batches {sent:?}");
 }
 
