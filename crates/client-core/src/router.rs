@@ -418,8 +418,8 @@ impl Router {
     }
 
     /// Records that a block omitted a batch that only `producer` had acknowledged, and in time.
-    pub fn record_omission(&mut self, producer: ProducerIndex, now: Instant) {
-        self.get_state_mut(producer).record_omission(now);
+    pub fn record_omission(&mut self, producer: ProducerIndex, now: Instant, may_lag: bool) {
+        self.get_state_mut(producer).record_omission(now, may_lag);
     }
 
     /// Records that a block executed a batch that only `producer` had.

@@ -88,7 +88,7 @@ impl<R> Dispatcher<R> {
         suspects.dedup();
         suspects
             .into_iter()
-            .for_each(|producer| self.router.record_omission(producer, now.instant));
+            .for_each(|producer| self.router.record_omission(producer, now.instant, is_large));
     }
 
     /// Returns the time until the awaited block is overdue, if a batch awaits a block.

@@ -26,6 +26,9 @@ const FAILURE_AVOIDANCE: Duration = Duration::from_secs(2);
 /// The same after a second batch in a row was omitted. It doubles with each repetition.
 const CENSORSHIP_AVOIDANCE: Duration = Duration::from_secs(10);
 const MAX_CENSORSHIP_DOUBLINGS: u32 = 5;
+/// After large blocks the avoidance starts this many doublings lower, because the stream may only lag, and
+/// the others then have to carry its load.
+const LAG_HALVING_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct ProducerState {
@@ -159,15 +162,33 @@ impl ProducerState {
     }
 
     /// One omission proves nothing: the batch may have been late, or another producer at fault.
-    pub fn record_omission(&mut self, now: Instant) {
+    pub fn record_omission(&mut self, now: Instant, may_lag: bool) {
         if let Some(count) = self.omission_count.checked_sub(1) {
-            let factor = 1 << count.min(MAX_CENSORSHIP_DOUBLINGS);
-            self.avoid_until(now + CENSORSHIP_AVOIDANCE * factor);
+            let halving_count = LAG_HALVING_COUNT * u32::from(may_lag);
+            let factor = 1 << count.min(MAX_CENSORSHIP_DOUBLINGS + halving_count);
+            self.avoid_until(now + CENSORSHIP_AVOIDANCE * factor / (1 << halving_count));
         }
         self.omission_count = self.omission_count.saturating_add(1);
     }
 
     fn avoid_until(&mut self, deadline: Instant) {
         self.avoided_until = self.avoided_until.max(Some(deadline));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn avoidance_starts_lower_after_large_blocks_and_reaches_the_same_limit() {
+        let now = Instant::now();
+        let compute_avoidance_ms = |omission_count, may_lag| {
+            let mut state = ProducerState::default();
+            (0..omission_count).for_each(|_| state.record_omission(now, may_lag));
+            (state.avoided_until.unwrap() - now).as_millis()
+        };
+        assert_eq!([2, 20].map(|count| compute_avoidance_ms(count, false)), [10_000, 320_000]);
+        assert_eq!([2, 20].map(|count| compute_avoidance_ms(count, true)), [1_250, 320_000]);
     }
 }

@@ -259,7 +259,7 @@ fn a_block_that_executes_only_a_resent_batch_is_not_taken_for_full() {
 fn a_resend_goes_to_the_next_primary_if_every_producer_has_omissions() {
     let mut harness = Harness::new();
     for index in (0..7).chain(0..7).chain([3]) {
-        harness.dispatcher.router.record_omission(ProducerIndex(index), Instant::now());
+        harness.dispatcher.router.record_omission(ProducerIndex(index), Instant::now(), false);
     }
     harness.submit_trades(0..1);
     harness.finalize_block(2, &[]);
@@ -269,7 +269,7 @@ fn a_resend_goes_to_the_next_primary_if_every_producer_has_omissions() {
 #[test]
 fn a_resend_skips_a_producer_whose_batch_was_omitted() {
     let mut harness = Harness::new();
-    harness.dispatcher.router.record_omission(ProducerIndex(3), Instant::now());
+    harness.dispatcher.router.record_omission(ProducerIndex(3), Instant::now(), false);
     harness.submit_trades(0..1);
     harness.finalize_block(2, &[]);
     assert_eq!(harness.list_sent(), [(909, 2, 1), (1_010, 4, 1)]);
