@@ -16,11 +16,21 @@ It resent after 2 s, and after 4 s more if the next producer had failed too.
 | An acknowledgement names the producer's process, or says whether it is congested | Not built. It changes the API, and an isolated producer knows neither |
 | A later batch that executes in its target slot shows that this client has no backlog | Chosen. It needs nothing from the nodes |
 
-A full block may also take a later batch first. The rule therefore applies to a batch twice at most, and not while the producers answer 429. A needless resend costs one request, because no producer streams a second copy.
+A full block may also take a later batch first. The rule therefore applies to a batch twice at most, and not while the producers answer 429.
 
-| Worst p99 of a second (ms) | Before | After |
-|---|---|---|
-| A release, with a gap of 1 s | 3,203 | 1,729 |
-| A region with two producers is isolated for 8 s | 7,602, and then 3,200 for 4 s | 1,875, and then 1,600 for 3 s |
+## How long to wait
 
-Each is one seed. The first version limited the rule by a batch's requests, and the second by its recipients. Both left the release at 3.1 s: when every producer fails at once, a batch collects many of each. The limit now counts omissions.
+A stream that merely lags also gets overtaken. In `client_core_spreads_a_load_that_exceeds_one_connection_over_the_near_producers`, each of two streams needs nearly all of its connections, and p99 is 1.1 s without the rule.
+Early resends made the client avoid the lagging producer for 10 s, which overloaded the other.
+
+| The batch was acknowledged before the slot by | Worst p99 of a second at a release (ms) | While a region with two producers is isolated | Seeds of the two streams with a p99 over 1.4 s |
+|---|---|---|---|
+| Without the rule | 3,203 | 7,602, and then 3,200 for 4 s | 0 of 7 |
+| 4δ | 1,729 | 1,875, and then 1,600 for 3 s | 3 of 6 |
+| 10δ | 2,205 | 2,566 | 1 of 5 |
+| 10δ, and an avoidance that starts at 1.25 s | Not run | Not run | 1 of 15 |
+| 14δ and that avoidance (chosen) | 2,183 | 2,933 | 0 of 5, which include those that had failed last |
+
+The first two columns are one seed. The simulated isolation leaves the clients connected to the isolated producers, which is the worse case.
+
+The first version limited the rule by a batch's requests, and the second by its recipients. Both left the release at 3.1 s: when every producer fails at once, a batch collects many of each. The limit now counts omissions.

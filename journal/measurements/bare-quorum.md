@@ -53,9 +53,42 @@ In the simulator, 1,000 members send 15,000 trades/s to 25 validators, of which 
 | Missed the block | 0% | 0.2% | 0.9% | 4.5% |
 
 The batches reached their producers 40 ms later than their members had flushed them. In a busy network the client preferred any distant producer that was just in time, which used up the margin before the stream began.
-A crowd's last batch now goes to a near producer, and the margin is 50 ms. It also leaves equally early for a near primary. A later flush for that slot shortens no p99, which the other slots set, and its chunks would reach the distant validators after the draft.
+A crowd's last batch now goes to a near producer, which allows a much shorter margin. It also leaves equally early for a near primary. A later flush for that slot shortens no p99, which the other slots set, and its chunks would reach the distant validators after the draft.
 
 ## Slow validators at 100,000 trades/s
 
 The median validator was busy for 1.5 of its two cores, and the slowest could not keep up. The two that we examined received 91 to 95 Mbit/s, because they fetched whole blocks beside 65 Mbit/s of streams that then arrived too late to be of use.
 They fell up to 8 s behind and held up to 620 MiB. After the kills, the chain stalled for 4.7 s until they had caught up. A node now leaves the streams after eight such blocks instead of 40.
+
+## The second series
+
+114 other machines ran the changes above, with the faster encoder and huge pages of `eb2ab237`, again without link-time optimization. Each row is one run, and only `c6622ec` ran beside it as a baseline.
+
+| 40,000 trades/s, one region | p99 per second before the kills (ms) | After them |
+|---|---|---|
+| `c6622ec` | 992 to 1,102 | 3,568 to 10,617, and 16% of all trades had no result at the end |
+| With the changes, and a margin of 50 ms | 914 to 990 | 1,289 to 1,839 |
+
+| Margin and spread (ms) | p99 of the four regions (ms) | p99 per second in one region, without the seconds of a stalled machine |
+|---|---|---|
+| 50, 100 | 963 to 1,371, with busy hosts under the clients | 893 to 958 |
+| 25, 100 | 905 to 940 | 888 to 951 |
+| 25, 70 | 909 to 999 | 874 to 905 |
+
+No chunk that left over 50 ms before the slot missed its block. We chose 30 and 80 ms: a spread of 70 ms makes the burst as fast as the validators' links.
+
+### 100,000 trades/s need more processor time than the slowest machines have
+
+About 20 validators could not replay that rate. On the slowest, the host left 0.7 to 1.1 of two cores, and applying the write sets alone took 0.5 to 0.7. They stayed 4 to 15 s behind, within 490 to 610 MiB.
+After the kills the chain stalled for 10 s in one run and 16 s in another, which is the time that those machines needed to apply their backlog. No scheduling removes that.
+
+| Variant, without kills | Finality proof at the median validator (ms into the slot) | p99 (ms) |
+|---|---|---|
+| Slow validators are spared from relaying | 682 | 1,840 to 1,942 |
+| They are not | 709 | 1,832 to 2,191 per second |
+| They are not, and the executor's threads have a niceness of 6 | 654 | 1,807 to 1,947 |
+| They are spared, with `phase=trace` | 874 | 2,032 to 3,760 per second |
+| The same, with the niceness | 964 | 2,849 to 3,164 |
+
+The trace itself costs too much at this rate, and the other differences are within the hosts' noise. So **sparing the slow relays has no measured gain in latency.** It lowered their egress from 28 to under 4 Mbit/s at 40,000 trades/s, and
+their copies were the latest ones, with a p90 of 105 to 220 ms against 85. It now applies only while few others are left out, because the remaining links were at 77 to 85 Mbit/s.

@@ -15,8 +15,8 @@ pub(super) const INITIAL_RESEND_DELAY: Duration = Duration::from_secs(2);
 const BACKUP_MARGIN: Duration = Duration::from_millis(100);
 /// The network delays within which a stream delivers a batch to every producer.
 const DELIVERY_DELAY_COUNT: u32 = 4;
-/// The same for a stream with a full window.
-const BUSY_DELIVERY_DELAY_COUNT: u32 = 10;
+/// The same for a stream with a full window, whose connections are too slow for it.
+const BUSY_DELIVERY_DELAY_COUNT: u32 = 14;
 /// A batch that is overtaken after this many omissions is more likely in a full block's backlog than lost.
 const MAX_OVERTAKEN_OMISSION_COUNT: u32 = 2;
 
