@@ -1,0 +1,70 @@
+# Why a long overload filled the pool
+
+This continues [pacing by matched identities](matching.md). The rules are under [pacing](../../docs/internals/data-path.md#pacing).
+
+## Problem
+
+An overload of 21 s had no `quota_exceeded`. In one of 50 s, 936,540 of 8 million trades were refused, and goodput halved.
+
+A producer now logs its backlog with each final block (`RUST_LOG=info,backlog=debug`). Four validators and seven producers on four cores, offered 90,000 trades/s, showed that the unmatched confirmations
+never levelled off. They rose from 52,000 to 144,000 in 34 s, together with the mean batch, which grew from 190 to 990 trades as ever more clients had a backlog. The short overload ended before that.
+The simulator with the product's client core showed the same drift, so most trials below ran there. Its replay costs a fixed time per settled trade. Each figure is a single run.
+
+We did not log the moment at which the pool fills. The halving follows from the rules: `bench` does not repeat a refused confirmation, so its counterpart stays pending, and the pool never drains again.
+
+## Causes, and what each change gains
+
+| Cause | Change | Pending confirmations before and after |
+|---|---|---|
+| All seven producers saw the same remainder of a signer's allowance, and each released a batch for it | Only the signer's next batch by sequence number may use it up | 40 members, 90,000/s on a capacity of 30,000: 125,000 and rising, then 64,000 and flat. 500 members, 24,000/s on 8,000: 72,000 and rising, then 38,000 |
+| A small member's backlog was cut into batches of 1,000, of which half stays pending | After status 429, a batch holds one block's worth of its member, or an equal share | 2,000 members, 50,000/s on 20,000 for 40 s: 123,000 and rising, then 95,000 and flat |
+| The allowance was the same whether or not blocks were full, and pacing outlasted a congestion by 1 s | A third of it while the streams hold two blocks, and no pacing as soon as they do not | See the next table |
+| Half of a full block went to the smallest signers, ahead of their counterparts in the backlog | At most 25,000 confirmations pass | Not measured alone. It matters only in blocks of over 50,000 |
+| A party to half of the trades got at most a quarter of a block | It gets as much as the small signers together | Not measured alone |
+| The thresholds counted confirmations, and half of the random ids use two units | The last threshold counts units, and falls as the pool fills | Not measured alone |
+
+The first change also let an eligible batch pass the waiting ones of its signer. These runs offered 40,000 trades/s for 24 s to a capacity of 20,000:
+
+| Congestion from | Allowance | One region: settled, pending | Four regions: settled, pending |
+|---|---|---|---|
+| One block, and for 1 s more | Whole | 456,000, 65,000 | 455,000, 57,000 |
+| Two blocks | Whole | 461,000, 67,000 | 460,000, 50,000 |
+| Two blocks | 0.3 | 453,000, 33,000 | 446,000, 25,000 |
+| 2.5 blocks | 0.3 | 453,000, 31,000 | 445,000, 20,000 |
+
+The simulator charges nothing for a pending confirmation, and a real validator does. In a profile of one validator, a trade cost 4.9 µs at a steady 60,000/s and 5.3 µs in an overload that settled 69,000/s, with
+most trades split over two blocks. The log stores such a trade twice, which added 0.3 µs. The pending set added 0.2 µs, and new pages 0.16. So we took the third row, although it settles 2% less in the simulator.
+
+## The size limit
+
+| Problem | Change | Result |
+|---|---|---|
+| The first block of an overload holds mostly first sides, which are cheap. The estimate overshot, and the next block took seconds | A block raises the estimate only by its settled trades, or doubles it | In the simulator, the first 4 s settled 26,000 trades instead of 1,000, and bystanders had a p99 of 1.1 s instead of 3.6 |
+| After two overruns the estimate rose by an eighth per block, although full blocks took half of the budget | It rises by up to half | Not measured alone |
+| With four cores per validator and 16 for all other processes, blocks of 650,000 to 760,000 took their producers 485 ms on average, and 8 slots were missed in 12 s | A producer also limits a block by its own last replay | Not measured alone |
+
+## A withdrawal behind its member's own file
+
+With 130,000 withheld confirmations of its own, a member still waited 28 s for a withdrawal on an idle chain. Without congestion, pacing had started from all unmatched confirmations, although a withheld one
+says nothing about anyone's pace. It now starts from the surpluses. A withdrawal also passes waiting batches, enters a full queue, and passes the unsigned backlog in the client. The tester's script then measured 0.6 s.
+
+## Options that we only reasoned about
+
+| Option | Why not |
+|---|---|
+| Clients put a trade's submission time into the nonce, and producers serve the oldest first. That would delete the table of identities | Two files that are submitted 3 s apart would go one after the other, and fill the pool. A member whose counterparty withholds would also wait for the whole backlog |
+| The builder skips a batch that would get `quota_exceeded` | The batch is then in the streams already, which would fill with such batches. The check would also add a lookup per confirmation to the build |
+| A window of unsettled trades in the client | It must cover the latency of over 1 s, which at 400,000 trades/s is more than the pool |
+| Producers take turns by time for a signer's allowance | A bystander would wait up to six turns, and the order of the batches would be random |
+
+## What failed
+
+- Without the preference for batches whose counterparts wait, and with a third of the allowance on saturated links too, one of seven streams of unnumbered batches fell to 1,470 of an equal 1,950 trades/s on one seed.
+  Both are back as they were.
+- A collapse with four-core validators looked like a stuck mode of pacing, because no thread was saturated. The 16 cores of all other processes were, at 15.2.
+
+## What remains
+
+- Batches without sequence numbers still race for the allowance. In the simulator's Zipf overload they reached 64,000 pending confirmations after 45 s, still rising, against a flat 40,000.
+- Producers count only the last 120 blocks. Older pending confirmations can fill the pool without their knowledge.
+- A burst between two members that have not traded lately looks withheld until half of the pool is in use.
