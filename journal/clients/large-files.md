@@ -38,3 +38,6 @@ Both aims are missed. A trade in flight costs about 1 kB in the client, and a wi
 allows about 100,000. The library would have to hold packed batches in place of one entry per trade. The lookup's requests also still run one after another.
 
 `account` for 9,000 members needed no work. Since it reads all accounts at one height, it takes 0.2 s instead of 15 s.
+
+A later run of 17.6 s on four busy cores, with one validator, spent 4.5 s on reading the file, 2.5 s on the lookup and 10 s on sending. The chain needs three blocks to grow from `base_block_size`
+to the window, so even a free reader and lookup would miss 6 s.
