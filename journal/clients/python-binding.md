@@ -79,3 +79,5 @@ One trade waits for the block either way. Receipts are a quarter slower: each no
 maturin builds with the features of one package, so it would compile the dependencies again after `cargo test`. The first idea, an integration test that makes `cargo test` build the module, failed: Cargo builds no `cdylib`
 for tests. `cargo build --workspace --lib --bins --examples` has the same features as the tests, and compiles only the binding. A wheel therefore is not built in CI. One from Python 3.11 passed the tests of processes and asyncio
 under 3.13, and an installation from a git URL settled a trade. That build took 2 min 39 s with 4 jobs.
+
+On 2 cores, the tests take 163 s in four processes. They took 345 s in one, beside other load.
