@@ -27,6 +27,14 @@ impl Drop for Process {
     }
 }
 
+/// Returns the standard output of `command`, which must succeed.
+pub fn run_command(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} has failed: {}", message.trim());
+    Ok(String::from_utf8(output.stdout)?)
+}
+
 /// Runs a `hinterland bench` command. Returns when the load starts, with the time of that.
 pub fn start_bench(command: &mut Command, log_directory: &Path) -> Result<(Process, Timestamp)> {
     #[derive(Deserialize)]

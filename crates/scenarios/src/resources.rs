@@ -1,5 +1,6 @@
 //! What a process and a directory use of the machine.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
@@ -12,6 +13,19 @@ pub fn read_cpu_time(pid: u32) -> Option<Duration> {
     let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let user_and_system = text.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
     Some(CLOCK_TICK * user_and_system.map(|ticks| ticks.parse::<u32>().ok()).sum::<Option<u32>>()?)
+}
+
+/// Returns the name, the CPU time and the number of timeslices of each running thread, by its id.
+pub fn read_thread_statistics(pid: u32) -> BTreeMap<u32, (String, Duration, u64)> {
+    let read_thread = |entry: fs::DirEntry| {
+        let read_file = |name| fs::read_to_string(entry.path().join(name)).ok();
+        let (name, statistics) = (read_file("comm")?, read_file("schedstat")?);
+        let mut values = statistics.split_whitespace().flat_map(str::parse::<u64>);
+        let statistics = (name.trim().into(), Duration::from_nanos(values.next()?), values.nth(1)?);
+        Some((entry.file_name().to_str()?.parse().ok()?, statistics))
+    };
+    let entries = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten();
+    entries.flatten().filter_map(read_thread).collect()
 }
 
 /// Returns the value of a `field` of `/proc/PID/status`, such as `VmRSS:`.

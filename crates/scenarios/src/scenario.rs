@@ -11,6 +11,11 @@ use rand_chacha::ChaCha8Rng;
 
 pub type Nodes = Vec<NodeId>;
 
+/// Lists the first `count` nodes of `role`.
+pub fn list_nodes(role: Role, count: u16) -> Nodes {
+    (0..count).map(|index| NodeId::new(role, index)).collect()
+}
+
 /// The load runs for as long as the steps do.
 #[derive(Debug, Clone)]
 pub enum Step {

@@ -7,14 +7,14 @@ use std::fmt;
 use std::time::Duration;
 
 use hinterland_devnet::Fault;
-use hinterland_types::{NodeId, Role};
+use hinterland_types::Role;
 
 use super::event::{Action, Event, NodeAction};
 use super::limits::Limit::{self, *};
 use super::side_load::{SideLoad, format_load};
 use super::{MeasureOptions, Measurement};
-use crate::network::Profile::{self, OneSite, Ordinary, Poor};
-use crate::scenario::Nodes;
+use crate::network::Profile::{self, Loopback, OneSite, Ordinary, Poor};
+use crate::scenario::{Nodes, list_nodes};
 use crate::workload::LoadPhase;
 
 const BASE_RATE: u32 = 3_000;
@@ -96,10 +96,6 @@ impl fmt::Display for Benchmark {
             options.bench_arguments.join(" ")
         )
     }
-}
-
-fn list_nodes(role: Role, count: u16) -> Nodes {
-    (0..count).map(|index| NodeId::new(role, index)).collect()
 }
 
 pub fn list_benchmarks(
@@ -207,7 +203,12 @@ fn list_burst_benchmarks(base: &Benchmark, peak_rate: u32, duration_s: u32) -> V
         let p99_ms = if profile == OneSite { 800 } else { 1_500 };
         let clearance_ms = 1_500 + trade_count * 1_000 / (peak_rate * 70 / 100);
         base.with_load(BASE_RATE, duration_s, offset_s)
-            .with_side_load(SideLoad::Burst { trade_count, offset_s, is_resubmission })
+            .with_side_load(SideLoad::Burst {
+                trade_count,
+                offset_s,
+                is_resubmission,
+                signing: "agent",
+            })
             .create_variant(name, profile, &[P99(p99_ms), SideMaxLatency(clearance_ms)])
     };
     vec![
@@ -216,5 +217,13 @@ fn list_burst_benchmarks(base: &Benchmark, peak_rate: u32, duration_s: u32) -> V
         create_burst("burst-resubmitted", Ordinary, 200_000, true),
         create_burst("burst-large-one-site", OneSite, 200_000, false),
         create_burst("burst-resubmitted-one-site", OneSite, 200_000, true),
+        base.with_load(BASE_RATE, duration_s, offset_s)
+            .with_side_load(SideLoad::Burst {
+                trade_count: 200_000,
+                offset_s,
+                is_resubmission: false,
+                signing: "two-sided",
+            })
+            .create_variant("burst-two-sided", Loopback, &[P99(800)]),
     ]
 }

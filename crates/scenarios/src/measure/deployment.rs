@@ -20,7 +20,7 @@ use super::event::{Action, NodeAction};
 use super::usage::find_median;
 use super::{MeasureOptions, read_status};
 use crate::network::Network;
-use crate::process::Process;
+use crate::process::{Process, run_command};
 use crate::resources::{read_memory_mib, sum_file_sizes};
 use crate::scenario::{Blocked, Nodes};
 
@@ -39,6 +39,7 @@ pub struct Deployment<'a> {
     /// The result of the latest [`Action::CountLagging`].
     pub lagging_node_count: Option<usize>,
     executable: &'a Path,
+    bench_executable: &'a Path,
     directory: &'a Path,
     log_directory: &'a Path,
 }
@@ -58,6 +59,7 @@ impl<'a> Deployment<'a> {
             has_huge_pages: devnet.validator_count <= MAX_HUGE_PAGE_VALIDATOR_COUNT,
             lagging_node_count: None,
             executable,
+            bench_executable: options.bench_executable.as_ref().unwrap_or(executable),
             directory,
             log_directory,
         };
@@ -76,6 +78,7 @@ impl<'a> Deployment<'a> {
         let config_files = Vec::from_iter(nodes.map(|node| deployment.get_config_file(node)));
         config_files.par_iter().try_for_each(|config_file| {
             run_command(Command::new(executable).args(["init", "--config"]).arg(config_file))
+                .map(drop)
         })?;
         for event in &options.events {
             if let Action::Release { executable } = &event.action {
@@ -117,6 +120,7 @@ impl<'a> Deployment<'a> {
             let identity =
                 format!("--genesis genesis.json --key keys/{name}.secret.json --as {name}");
             run_command(&mut create_command(&format!("transaction sign {identity} {RELEASE_FILE}")))
+                .map(drop)
         })
     }
 
@@ -172,8 +176,10 @@ impl<'a> Deployment<'a> {
     }
 
     pub fn create_client_command(&self, subcommand: &str) -> Command {
+        let executable =
+            if subcommand == "bench" { self.bench_executable } else { self.executable };
         let mut command = Command::new(TASKSET);
-        command.args(["--cpu-list", &self.cores.format_list(None)]).arg(self.executable);
+        command.args(["--cpu-list", &self.cores.format_list(None)]).arg(executable);
         command.args(subcommand.split(' ')).arg("--genesis").arg(self.get_file("genesis.json"));
         command.env("XDG_STATE_HOME", self.get_file("state"));
         command.arg("--tls-roots").arg(self.get_file("tls-root.pem"));
@@ -223,7 +229,7 @@ impl<'a> Deployment<'a> {
                 command
                     .arg("--receipts")
                     .args([self.get_file("receipts"), self.get_file(RELEASE_FILE)]);
-                run_command(&mut command)?
+                run_command(&mut command)?;
             }
             Action::Heal => self.get_network()?.set_partition(&[], Blocked::default()),
         }
@@ -255,11 +261,4 @@ impl<'a> Deployment<'a> {
             .filter_map(|(&node, process)| process.has_exited().ok()?.then_some(node))
             .collect()
     }
-}
-
-fn run_command(command: &mut Command) -> Result<()> {
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    let message = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{command:?} has failed: {}", message.trim());
-    Ok(())
 }

@@ -6,6 +6,7 @@ mod deployment;
 pub mod event;
 mod limits;
 pub mod side_load;
+mod threads;
 mod usage;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use self::deployment::Deployment;
 use self::event::{Action, Event};
 use self::side_load::SideLoad;
+use self::threads::{ThreadReport, ThreadSampler};
 use self::usage::{CpuSampler, Usage};
 use crate::history::{BENCH_REPORT_FILE, WORKLOAD_FILE};
 use crate::network::{Network, Profile, Traffic};
@@ -44,6 +46,10 @@ const MAX_CURRENT_LAG: u64 = 2;
 pub struct MeasureOptions {
     /// The `hinterland` binary.
     pub executable: PathBuf,
+    /// Runs `bench` instead of `executable`.
+    pub bench_executable: Option<PathBuf>,
+    /// Whether the measurement has [`Measurement::threads`].
+    pub has_thread_usage: bool,
     pub profile: Profile,
     /// Only its counts of nodes and participants apply.
     pub devnet: DevnetOptions,
@@ -85,6 +91,8 @@ pub struct Measurement {
     pub traffic: Option<Traffic>,
     #[serde(flatten)]
     pub usage: Usage,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub threads: Option<ThreadReport>,
     /// The nodes that have exited without an event.
     pub exited_nodes: Nodes,
     /// The checks of `bench` that failed.
@@ -134,7 +142,11 @@ pub fn measure_network(
     wait_until(Duration::MAX, is_interrupted, || Ok(Timestamp::now() >= start))?;
     let first_sample = deployment.network.as_ref().map(Network::sample_traffic);
     let (mut sampler, bench_pid) = (CpuSampler::default(), bench.0.id());
+    let mut thread_sampler = ThreadSampler::default();
     let mut sample_cpu = |deployment: &Deployment| {
+        if options.has_thread_usage {
+            thread_sampler.poll(deployment.iter_pids());
+        }
         let nodes = deployment.iter_pids().map(|(node, pid)| (Some(node), pid));
         sampler.poll(nodes.chain([(None, bench_pid)]))
     };
@@ -166,12 +178,13 @@ pub fn measure_network(
     let side_report = side_run.map(|run| run.wait_for_report(is_interrupted)).transpose()?;
     report.failures.extend(side_report.iter().flat_map(|side| side.failures.clone()));
     let load_end = start + Duration::from_secs(report.seconds.len() as u64);
-    let (cores, validator_cores) =
-        sampler.compute_cores(start + Duration::from_secs_f64(report.warm_up_s)..load_end);
+    let period = start + Duration::from_secs_f64(report.warm_up_s)..load_end;
+    let (cores, validator_cores) = sampler.compute_cores(period.clone());
     let (validator_memory_mib, stored_bytes) = deployment.measure_median_validator();
     let validator_bytes_per_trade = stored_bytes / report.settled_count.max(1);
     Ok(Measurement {
         usage: Usage { cores, validator_cores, validator_memory_mib, validator_bytes_per_trade },
+        threads: thread_sampler.compute_usage(period),
         quota_exceeded_count: report.result_counts.get("quota_exceeded").copied().unwrap_or(0),
         trade_count: report.trade_count,
         missing_count: report.missing_count,

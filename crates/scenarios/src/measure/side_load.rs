@@ -22,8 +22,8 @@ const START_DELAY: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Clone, Copy)]
 pub enum SideLoad {
-    /// The agent submits all trades at `offset_s`. Those of a resubmission have settled at the start.
-    Burst { trade_count: u32, offset_s: u32, is_resubmission: bool },
+    /// All trades are submitted at `offset_s`. Those of a resubmission have settled at the start.
+    Burst { trade_count: u32, offset_s: u32, is_resubmission: bool, signing: &'static str },
     /// `signing` is a value of `bench --signing`.
     Steady { rate: u32, duration_s: u32, warm_up_s: u32, signing: &'static str },
     /// One participant confirms trades with the busiest one of the main run, which never confirms them.
@@ -64,14 +64,14 @@ impl SideLoad {
         let chain = Chain::new(read_json(&deployment.get_file("genesis.json"))?)?;
         let path = deployment.get_file(WORKLOAD_FILE);
         let arguments = match self {
-            Self::Burst { trade_count, offset_s, is_resubmission } => {
+            Self::Burst { trade_count, offset_s, is_resubmission, signing } => {
                 let offsets_s: &[u32] = if is_resubmission { &[0, offset_s] } else { &[offset_s] };
                 let rows = offsets_s.iter().flat_map(|&offset_s| {
                     (0..trade_count).map(move |index| (index, f64::from(offset_s) * 1e3))
                 });
                 write_pair_trades(&path, &chain, [buyer.parse()?, seller.parse()?], rows)?;
                 command.arg("--workload").arg(path);
-                format!("--signing agent --warm-up-s {offset_s}")
+                format!("--signing {signing} --warm-up-s {offset_s}")
             }
             Self::Withheld { rate, duration_s, warm_up_s } => {
                 let get_row = |index| (index, f64::from(index) * 1e3 / f64::from(rate));
