@@ -1,4 +1,4 @@
-//! Writes valid inputs to `corpus/`. `log_reader` needs none: its empty input is a valid log.
+//! Writes valid inputs to `corpus/`. `log_reader` and `object_reader` need none: their input is a list of edits.
 
 use std::fs;
 use std::path::Path;
@@ -7,11 +7,15 @@ use std::time::Duration;
 use hinterland_api_types::FeedFrame;
 use hinterland_consensus::{ArchiveStatus, Fault, Message};
 use hinterland_dissemination::{DataMessage, Item};
+use hinterland_fuzz::clearing::{create_bank_files, create_valid_actions};
 use hinterland_fuzz::data_path::{Step, create_valid_steps};
-use hinterland_fuzz::{BLOCKS, FIXTURE, iter_compact_results, iter_proven_results};
+use hinterland_fuzz::restore::{RESTORED_CHAIN, create_valid_plan};
+use hinterland_fuzz::{BLOCKS, FIXTURE, HEARTBEAT, iter_compact_results, iter_proven_results};
 use hinterland_simulator::{Cluster, ClusterConfig, Partition};
+use hinterland_trust::{TrustState, TrustedBlock, encode_state};
 use hinterland_types::{
-    Epoch, NodeId, PackedBlock, QuorumCertificate, Role, SessionId, Signature, Timestamp, View, encode,
+    AdminAction, BlockRef, Epoch, NodeId, PackedBlock, QuorumCertificate, Role, SessionId,
+    Signature, Timestamp, View, encode,
 };
 
 fn write_seed(target: &str, name: &str, bytes: &[u8]) {
@@ -84,6 +88,8 @@ fn write_message_seeds() {
     let messages = [
         Message::Complaint,
         Message::Resume,
+        Message::SignedHeartbeat { heartbeat: HEARTBEAT.clone().into(), must_relay: true },
+        Message::HeartbeatRequest,
         Message::Block(block.clone()),
         Message::Lock(QuorumCertificate::for_genesis(&FIXTURE.chain).into()),
         Message::ProposedBlock { view: View::default(), block: block.to_ref() },
@@ -94,6 +100,7 @@ fn write_message_seeds() {
             block.batches().to_vec(),
         )),
     ];
+    assert!(HEARTBEAT.verify(&FIXTURE.chain));
     messages.iter().for_each(write_message_seed);
     for step in create_valid_steps() {
         if let Step::Deliver(_, message) = step {
@@ -145,7 +152,95 @@ fn write_column_seeds() {
     }
 }
 
+fn write_restore_seeds() {
+    let plan = create_valid_plan();
+    write_seed("restore_files", "plan", &serde_json::to_vec(&plan).unwrap());
+    write_seed(
+        "restore_files",
+        "restore",
+        &encode(&plan.evaluate(&FIXTURE.chain).unwrap().restore),
+    );
+    let proofs = RESTORED_CHAIN.list_epoch_proofs(RESTORED_CHAIN.epoch());
+    write_seed("restore_files", "proofs", &encode(&proofs));
+    write_message_seed(&Message::EpochProof(proofs[0].clone()));
+    let BlockRef { height, slot, id } = BLOCKS[2].0.block.to_ref();
+    let latest_block = Some(TrustedBlock { epoch: Epoch(0), height, slot, id });
+    for (name, chain) in [("genesis", FIXTURE.chain.clone()), ("restored", RESTORED_CHAIN.clone())]
+    {
+        write_seed(
+            "trust_file",
+            name,
+            encode_state(&TrustState { chain, latest_block }).as_bytes(),
+        );
+    }
+}
+
+fn write_clearing_seeds() {
+    let actions = create_valid_actions();
+    write_seed("ledger_actions", "all", &Vec::from_iter(actions.iter().flat_map(encode)));
+    for (index, action) in actions.iter().enumerate() {
+        if let AdminAction::ActivateChange { change, signatures } = action {
+            let change_digest = change.compute_digest();
+            write_message_seed(&Message::Readiness {
+                change_digest,
+                signature: signatures[0].clone(),
+            });
+        }
+        write_seed("ledger_actions", &format!("binary-{index}"), &encode(action));
+        write_seed(
+            "ledger_actions",
+            &format!("json-{index}"),
+            &serde_json::to_vec(action).unwrap(),
+        );
+    }
+    for (index, text) in create_bank_files().iter().enumerate() {
+        write_seed("bank_files", &format!("file-{index}"), text.as_bytes());
+    }
+}
+
+/// A request to every route of the gateway, and the trade files that it also reads.
+fn write_gateway_seeds() {
+    let trade = FIXTURE.create_trade("new", 0, 1);
+    let (json, start) = (serde_json::to_string(&trade).unwrap(), trade.delivery_start);
+    let header =
+        "trade_id,buyer,seller,zone,delivery_start,duration_min,quantity_mwh,price_per_mwh";
+    let csv = format!("{header}\nT-1,utility-000,utility-001,zone-0,{start},15,1.5,-84.20\n");
+    let spreadsheet = format!(
+        "Title\r\n{};Currency\r\n\"T-1\";utility-000;utility-001;zone-0;31.01.2030 12:00 +01:00;60;1.000,5;84,20-;EUR\r\nTotal;1\r\n",
+        header.replace(',', ";")
+    );
+    write_seed("trade_file", "plain", csv.as_bytes());
+    write_seed("trade_file", "spreadsheet", spreadsheet.as_bytes());
+    let proven = iter_proven_results().next().unwrap();
+    let receipt = proven.verify(&FIXTURE.chain).unwrap().create_receipt(0);
+    let identity = "buyer=utility-000&seller=utility-001&trade_id=settled";
+    let options = "intent=confirm&time_zone=UTC&decimal_mark=point&expected_row_count=1";
+    let requests = [
+        format!("POST /v1/trades?timeout_s=0&allow_id_reuse=true\n{json}"),
+        format!("PUT /v1/trades?timeout_s=0\n{json}"),
+        format!("DELETE /v1/trades?{identity}&timeout_s=0"),
+        format!("POST /v1/trades/bulk?timeout_s=0\n[{json}]"),
+        format!("POST /v1/trades/bulk?timeout_s=0&{options}\n{csv}"),
+        format!("POST /v1/receipts/verify\n{}", serde_json::to_string(&receipt).unwrap()),
+        format!("GET /v1/trades?{identity}"),
+        format!("GET /v1/receipts?{identity}&delivery_start={start}"),
+        "GET /v1/results?trade_id=settled".into(),
+        "GET /v1/submissions?after_id=1&limit=10".into(),
+        "GET /v1/submissions/1?timeout_s=0".into(),
+        "GET /v1/submissions/1/receipt".into(),
+        "GET /v1/statements/2030-01-02?time_zone=Europe/Berlin&format=csv&height=1".into(),
+    ];
+    let reads = ["status", "account", "headroom", "obligations", "positions", "open-items"];
+    let reads = reads.map(|route| format!("GET /v1/{route}?participant=utility-000"));
+    for (index, request) in requests.iter().chain(&reads).enumerate() {
+        write_seed("gateway_requests", &format!("request-{index}"), request.as_bytes());
+    }
+}
+
 fn main() {
+    write_restore_seeds();
+    write_clearing_seeds();
+    write_gateway_seeds();
     write_column_seeds();
     write_seed("data_path", "steps", &Vec::from_iter(create_valid_steps().iter().flat_map(encode)));
     write_http_seeds();

@@ -90,6 +90,8 @@ pub fn create_valid_steps() -> Vec<Step> {
     let range =
         ChunkRange { stream: stream.id(), indexes: 0..2, last_digest: digest, inclusions: vec![7] };
     let ranges = vec![range];
+    let mut draft = Manifest { header: header.clone(), ranges: ranges.clone() };
+    draft.header.header = draft.header.header.to_draft();
     let item = Item::Batches(get_key(block), vec![0, 1, 2]);
     let positions = vec![(stream.id(), Position { chunk_count: 2, digest })];
     let acknowledgement = Acknowledgement { positions, replay_capacity: 1_000 };
@@ -103,6 +105,8 @@ pub fn create_valid_steps() -> Vec<Step> {
         deliver(DataMessage::Batches(item.clone(), batches.to_vec())),
         deliver(stream.create_status()),
         deliver(DataMessage::Announcement(chunks[0].signed.clone().into())),
+        deliver(DataMessage::Draft(draft.into())),
+        deliver(DataMessage::AcknowledgementRequest),
         deliver(DataMessage::Manifest(Manifest { header, ranges }.into())),
     ];
     steps.extend(chunks.iter().map(|chunk| Step::SignChunk {

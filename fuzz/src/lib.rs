@@ -1,13 +1,18 @@
 //! The valid chain that the fuzz targets and their seeds start from.
 
+pub mod clearing;
 pub mod data_path;
+pub mod file_edits;
+pub mod restore;
 
 use std::sync::{Arc, LazyLock};
 
+use hinterland_consensus::{HeartbeatData, SignedHeartbeat};
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
 use hinterland_types::testing::{Fixture, parse_name};
 use hinterland_types::{
-    CompactResults, FinalizedBlock, ProducerIndex, ProvenResults, ResultTree, SessionId, Slot,
+    CompactResults, Epoch, FinalizedBlock, NodeId, Nonce, ProducerIndex, ProvenResults, ResultTree,
+    Role, SessionId, Slot, Term,
 };
 
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::default);
@@ -15,10 +20,14 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::default);
 /// The session of every batch that the fixture signs.
 const SESSION: SessionId = SessionId::ZERO;
 
+pub fn create_ledger() -> Ledger {
+    Ledger::new(FIXTURE.chain.clone(), Arc::new(MemoryIndex::default()))
+}
+
 /// Three final blocks. In each, the exchange settles three trades. From the second on, it also
 /// repeats a settled trade, and the first utility confirms one that stays pending.
 pub static BLOCKS: LazyLock<Vec<(FinalizedBlock, Arc<ResultTree>)>> = LazyLock::new(|| {
-    let mut ledger = Ledger::new(FIXTURE.chain.clone(), Arc::new(MemoryIndex::default()));
+    let mut ledger = create_ledger();
     let mut parent = FIXTURE.chain.genesis_block();
     let producer = ProducerIndex(0);
     let key = FIXTURE.node_keys[&producer.into()].producer_key.as_ref().unwrap();
@@ -40,6 +49,19 @@ pub static BLOCKS: LazyLock<Vec<(FinalizedBlock, Arc<ResultTree>)>> = LazyLock::
         (FinalizedBlock { block, results, proof }, tree)
     };
     (1..4).map(Slot).map(create_block).collect()
+});
+
+/// The only heartbeat that a leader has signed.
+pub static HEARTBEAT: LazyLock<SignedHeartbeat> = LazyLock::new(|| {
+    let data = HeartbeatData {
+        epoch: Epoch(0),
+        term: Term(0),
+        handback_term: Some(Term(1)),
+        nonce: Nonce::ZERO,
+        sent_at_ms: 1,
+    };
+    let key = FIXTURE.node_keys[&NodeId::new(Role::Leader, 0)].leader_key.as_ref().unwrap();
+    SignedHeartbeat { data, signature: FIXTURE.chain.sign(key, &data) }
 });
 
 /// Proves the results of each utility in each of [`BLOCKS`].
