@@ -1,8 +1,8 @@
 //! Creates a stopped devnet whose chain has settled many trades. It measures nothing itself.
 //!
 //! The blocks are executed once, here. `validator-0` gets the checkpoints and the journal, each archive
-//! gets every block, and each other node the last. `scripts/measure_large_index.py` and
-//! `scripts/measure_archive.py` continue from there.
+//! gets every block, and each other node the last. The cases `large-index` and `archive` of
+//! `hinterland-scenarios measure-devnet` continue from there.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use hinterland_scenarios::measure_devnet::{
-    Environment, clearing, failover, gateway, large_index, reads, resubmission,
+    Environment, archive, clearing, failover, gateway, large_index, reads, resubmission,
 };
 
 use super::{ExecutableArgs, register_interrupt};
@@ -23,6 +23,7 @@ pub struct MeasureDevnetArgs {
 
 #[derive(clap::Subcommand)]
 enum Case {
+    Archive(archive::Options),
     Clearing(clearing::Options),
     Failover(failover::Options),
     Gateway(gateway::Options),
@@ -39,6 +40,7 @@ pub fn measure_case(args: MeasureDevnetArgs) -> Result<()> {
         is_interrupted: register_interrupt()?,
     };
     match &args.case {
+        Case::Archive(options) => archive::measure_archive(environment, options),
         Case::Clearing(options) => clearing::measure_clearing(environment, options),
         Case::Failover(options) => failover::measure_failover(environment, options),
         Case::Gateway(options) => gateway::measure_gateway(environment, options),

@@ -9,11 +9,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_bench::Report;
-use hinterland_devnet::{Devnet, DevnetNode, DevnetOptions, Signal};
+use hinterland_devnet::{Devnet, DevnetNode, DevnetOptions, Health, Signal};
 use hinterland_provisioning::files::read_json;
-use hinterland_types::{NodeId, Timestamp};
+use hinterland_types::{NodeId, NodeState, Timestamp};
 use jiff::civil::Date;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
+use ureq::http::Request;
 
 use super::Environment;
 use crate::history::BENCH_REPORT_FILE;
@@ -51,7 +53,7 @@ impl<'a> Cluster<'a> {
 
     /// Starts no node.
     pub fn open(environment: &'a Environment, devnet_directory: &Path) -> Result<Self> {
-        let config = ureq::Agent::config_builder().proxy(None);
+        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
         Ok(Self {
             devnet: Devnet::open(devnet_directory)?,
             devnet_directory: devnet_directory.canonicalize()?,
@@ -76,6 +78,35 @@ impl<'a> Cluster<'a> {
         nodes.iter().try_for_each(|&node| {
             ensure!(self.devnet.signal_node(node, signal)?, "{node} is not running");
             Ok(())
+        })
+    }
+
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.devnet.nodes().iter().map(|node| node.name).collect()
+    }
+
+    pub fn get_state_directory(&self, node: NodeId) -> Result<PathBuf> {
+        Ok(self.get_node(node)?.data_directory.join("state"))
+    }
+
+    pub fn start_nodes(&mut self, nodes: &[NodeId]) -> Result<()> {
+        let nodes = Vec::from_iter(nodes.iter().map(|&node| (node, None)));
+        self.devnet.start_nodes(&self.environment.executable, &nodes)
+    }
+
+    /// Returns once `signal` has ended each of `nodes`.
+    pub fn stop_nodes(&self, nodes: &[NodeId], signal: Signal) -> Result<()> {
+        self.signal_nodes(nodes, signal)?;
+        nodes.iter().try_for_each(|&node| self.wait_until(|| Ok(!self.devnet.is_running(node)?)))
+    }
+
+    /// Returns the finalized height of `node` if it is active.
+    pub fn probe_height(&self, node: NodeId) -> Result<Option<u64>> {
+        Ok(match &self.devnet.probe_nodes(&[self.get_node(node)?])?[..] {
+            [Health::Serving(status)] if status.state == NodeState::Active => {
+                Some(status.finalized_height.0)
+            }
+            _ => None,
         })
     }
 
@@ -136,7 +167,27 @@ impl<'a> Cluster<'a> {
     /// Sends a GET request. A status other than success is an error.
     pub fn fetch_body(&self, url: &str, token: &str, media_type: &str) -> Result<ureq::Body> {
         let request = self.agent.get(url).header("accept", media_type);
-        Ok(request.header("authorization", format!("Bearer {}", token.trim())).call()?.into_body())
+        let response =
+            request.header("authorization", format!("Bearer {}", token.trim())).call()?;
+        ensure!(response.status().is_success(), "the response has status {}", response.status());
+        Ok(response.into_body())
+    }
+
+    /// Returns the status and the text of an auditor's request, which is a POST if it has a `body`.
+    pub fn query_node(
+        &self,
+        node: NodeId,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Result<(u16, String)> {
+        let request = Request::builder()
+            .method(if body.is_some() { "POST" } else { "GET" })
+            .uri(format!("{}{path}", self.get_node(node)?.api_url))
+            .header("authorization", format!("Bearer {}", self.devnet.auditor_token()))
+            .header("content-type", "application/json");
+        let mut response =
+            self.agent.run(request.body(body.map(Value::to_string).unwrap_or_default())?)?;
+        Ok((response.status().as_u16(), response.body_mut().read_to_string()?))
     }
 
     pub fn fetch_json<T: DeserializeOwned>(&self, url: &str, token: &str) -> Result<T> {

@@ -158,7 +158,7 @@ impl<'a> Gateway<'a> {
         let (pid, (verified_height, mirror_height)) = (self.process.0.id(), self.fetch_heights()?);
         Ok(json!({
             "peak_memory_mib": read_memory_mib(pid, "VmHWM:"),
-            "cpu_s": read_cpu_time(pid).map(|time| time.as_secs_f64()),
+            "cpu_s": read_cpu_time(pid).map(|time| time.as_millis() as f64 / 1e3),
             "table_lag_blocks": verified_height.saturating_sub(mirror_height),
         }))
     }

@@ -3,20 +3,17 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::Result;
-use hinterland_devnet::{Health, Signal};
-use hinterland_types::{NodeId, NodeState, Role};
+use hinterland_devnet::Signal;
+use hinterland_types::{NodeId, Role};
 use serde_json::json;
 
 use super::cluster::{Cluster, check_report};
+use super::filled::{SOURCE, link_state};
 use super::{Environment, measure_ms};
-use crate::process::run_command;
 use crate::resources::read_memory_mib;
 
-/// The node that `fill_devnet` gives the checkpoints and the journal.
-const SOURCE: NodeId = NodeId::new(Role::Validator, 0);
 const PAUSED: NodeId = NodeId::new(Role::Validator, 1);
 const JOINER: NodeId = NodeId::new(Role::Validator, 3);
 const RESTART_INTERVAL_MS: u64 = 8_000;
@@ -41,11 +38,11 @@ pub struct Options {
 
 pub fn measure_large_index(environment: &Environment, options: &Options) -> Result<()> {
     let cluster = &mut Cluster::open(environment, &options.devnet_directory)?;
-    let nodes = Vec::from_iter(cluster.devnet.nodes().iter().map(|node| node.name));
-    if !get_state_directory(cluster, PAUSED)?.exists() {
+    let nodes = cluster.list_nodes();
+    if !cluster.get_state_directory(PAUSED)?.exists() {
         distribute_state(cluster, &nodes)?;
     }
-    start_nodes(cluster, &nodes)?;
+    cluster.start_nodes(&nodes)?;
     wait_until_active(cluster, &nodes)?;
     let bench = cluster.start_bench(&format!("--rate 3000 --duration-s {}", options.duration_s))?;
     for _ in 0..options.restart_count {
@@ -65,24 +62,20 @@ pub fn measure_large_index(environment: &Environment, options: &Options) -> Resu
 
 /// Lets the source build its index from the journal, and links its state into every other node.
 fn distribute_state(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<()> {
-    let source_directory = get_state_directory(cluster, SOURCE)?;
-    start_nodes(cluster, &[SOURCE])?;
+    let source_directory = cluster.get_state_directory(SOURCE)?;
+    cluster.start_nodes(&[SOURCE])?;
     cluster.wait_until(|| {
         let mut generations = fs::read_dir(&source_directory)?.flatten();
         Ok(generations.any(|entry| entry.path().join("index/filter").exists()))
     })?;
     cluster.devnet.stop_nodes()?;
-    for &node in nodes.iter().filter(|&&node| node != SOURCE) {
-        let target_directory = get_state_directory(cluster, node)?;
-        run_command(Command::new("cp").arg("-al").args([&source_directory, &target_directory]))?;
-    }
-    Ok(())
+    link_state(cluster, nodes)
 }
 
 fn measure_restart(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<()> {
-    kill_nodes(cluster, nodes)?;
+    cluster.stop_nodes(nodes, Signal::SIGKILL)?;
     let ((), restart_ms) = measure_ms(|| {
-        start_nodes(cluster, nodes)?;
+        cluster.start_nodes(nodes)?;
         wait_for_blocks(cluster, 1)
     })?;
     println!("{}", json!({ "restart_ms": restart_ms }));
@@ -91,12 +84,12 @@ fn measure_restart(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<()> {
 
 fn measure_join(cluster: &mut Cluster, joiner_directory: &Path) -> Result<()> {
     fs::create_dir(joiner_directory)?;
-    kill_nodes(cluster, &[JOINER])?;
+    cluster.stop_nodes(&[JOINER], Signal::SIGKILL)?;
     let data_directory = &cluster.get_node(JOINER)?.data_directory;
     fs::remove_dir_all(data_directory)?;
     symlink(joiner_directory.canonicalize()?, data_directory)?;
     let ((), join_ms) = measure_ms(|| {
-        start_nodes(cluster, &[JOINER])?;
+        cluster.start_nodes(&[JOINER])?;
         wait_until_active(cluster, &[JOINER])?;
         // A quorum of 4 validators now needs the votes of the joiner.
         cluster.pause_nodes(&[PAUSED], || wait_for_blocks(cluster, 3))
@@ -105,41 +98,17 @@ fn measure_join(cluster: &mut Cluster, joiner_directory: &Path) -> Result<()> {
     Ok(())
 }
 
-fn get_state_directory(cluster: &Cluster, node: NodeId) -> Result<PathBuf> {
-    Ok(cluster.get_node(node)?.data_directory.join("state"))
-}
-
-fn start_nodes(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<()> {
-    let nodes = Vec::from_iter(nodes.iter().map(|&node| (node, None)));
-    cluster.devnet.start_nodes(&cluster.environment.executable, &nodes)
-}
-
-fn kill_nodes(cluster: &Cluster, nodes: &[NodeId]) -> Result<()> {
-    cluster.signal_nodes(nodes, Signal::SIGKILL)?;
-    cluster.sleep_ms(1_000)
-}
-
-/// Returns the finalized height of `node` if it is active.
-fn probe_height(cluster: &Cluster, node: NodeId) -> Result<Option<u64>> {
-    Ok(match &cluster.devnet.probe_nodes(&[cluster.get_node(node)?])?[..] {
-        [Health::Serving(status)] if status.state == NodeState::Active => {
-            Some(status.finalized_height.0)
-        }
-        _ => None,
-    })
-}
-
 fn wait_until_active(cluster: &Cluster, nodes: &[NodeId]) -> Result<()> {
     nodes
         .iter()
-        .try_for_each(|&node| cluster.wait_until(|| Ok(probe_height(cluster, node)?.is_some())))
+        .try_for_each(|&node| cluster.wait_until(|| Ok(cluster.probe_height(node)?.is_some())))
 }
 
 /// Waits until the source is active, and has then finalized `block_count` more blocks.
 fn wait_for_blocks(cluster: &Cluster, block_count: u64) -> Result<()> {
     let mut first_height = None;
     cluster.wait_until(|| {
-        let height = probe_height(cluster, SOURCE)?;
+        let height = cluster.probe_height(SOURCE)?;
         Ok(height.is_some_and(|height| height >= *first_height.get_or_insert(height) + block_count))
     })
 }

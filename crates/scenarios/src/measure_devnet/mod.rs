@@ -1,8 +1,10 @@
 //! Measurements of single features on a devnet, through the commands that their users run.
 
+pub mod archive;
 pub mod clearing;
 mod cluster;
 pub mod failover;
+mod filled;
 pub mod gateway;
 pub mod large_index;
 pub mod reads;
