@@ -5,6 +5,7 @@ mod history_budget;
 mod indexer;
 mod member_reader;
 mod pool;
+mod provable;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,12 +15,10 @@ use hinterland_api_types::ErrorCode;
 use hinterland_history::BlockMap;
 use hinterland_storage::{MemberIndex, StoreReader};
 use hinterland_types::{
-    Block, BlockState, Chain, Directory, EpochRegistry, FinalityProof, FinalizedBlock, Height,
-    MIN_ARCHIVE_COUNT, ProvenResult, RECEIPT_FORMAT_VERSION, Receipt, ResultLocation, ResultTree,
-    Role,
+    BlockState, Directory, EpochRegistry, FinalityProof, FinalizedBlock, Height, MIN_ARCHIVE_COUNT,
+    Receipt, ResultLocation, ResultTree, Role,
 };
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use self::cache::BlockCache;
 use self::history_budget::HistoryBudget;
@@ -28,13 +27,12 @@ pub use self::indexer::MemberIndexer;
 pub use self::member_reader::MemberReader;
 use self::pool::BlockingPool;
 pub use self::pool::run_blocking_task;
+use self::provable::BYTES_PER_HEADER;
+pub use self::provable::{MAX_INLINE_LEAF_COUNT, ProvableBlock};
 use crate::budget::{Connection, read_cpu_clock_us};
 use crate::error::{ApiError, ApiResult};
 use crate::{Limits, Rate};
 
-/// A larger tree is built during its block's votes, and a larger proof off the async threads, so that
-/// other feeds and the acknowledgements of batches do not wait for it.
-pub const MAX_INLINE_LEAF_COUNT: u32 = 1_000;
 /// A larger block is not kept in memory for the indexer.
 const MAX_RETAINED_LEAF_COUNT: u32 = 20_000;
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
@@ -51,67 +49,6 @@ const CACHE_SHARE_BLOCK_COUNT: u32 = 20;
 const MAX_REBUILT_BYTES: usize = 256 * 1024 * 1024;
 /// A feed that lags by more blocks than this reads history.
 const MAX_LIVE_FEED_LAG: u64 = 120;
-/// Estimates of the memory that a block takes in addition to its encoded batches.
-const BYTES_PER_CONFIRMATION: usize = 256;
-const BYTES_PER_LEAF: usize = 128;
-const BYTES_PER_HEADER: usize = 1024;
-
-pub struct ProvableBlock {
-    pub block: Arc<Block>,
-    pub proof: FinalityProof,
-    pub tree: Arc<ResultTree>,
-    byte_count: usize,
-    /// Lets all feeds wait for one blocking task.
-    preparation: OnceCell<()>,
-}
-
-impl ProvableBlock {
-    pub fn new(finalized: FinalizedBlock, tree: Arc<ResultTree>) -> Self {
-        let FinalizedBlock { block, results, proof } = finalized;
-        let byte_count = block.count_payload_bytes()
-            + (results.outcomes.len() + results.expired.len()) * BYTES_PER_CONFIRMATION
-            + results.clearing.estimate_memory_bytes()
-            + tree.leaf_count() as usize * BYTES_PER_LEAF
-            + proof.headers.len() * BYTES_PER_HEADER;
-        Self { block, proof, tree, byte_count, preparation: OnceCell::new() }
-    }
-
-    /// Waits until a proof takes no time that depends on the size of the block.
-    pub async fn prepare_proofs(&self) -> ApiResult<()> {
-        if self.tree.leaf_count() <= MAX_INLINE_LEAF_COUNT {
-            return Ok(());
-        }
-        let prepare = || {
-            let tree = self.tree.clone();
-            run_blocking_task(move || tree.prepare_proofs())
-        };
-        self.preparation.get_or_try_init(prepare).await.copied()
-    }
-
-    pub fn height(&self) -> Height {
-        self.block.header().height
-    }
-
-    /// Returns `None` if the leaf holds no result.
-    pub fn create_receipt(&self, chain: &Chain, leaf_index: u32) -> Option<Receipt> {
-        let mut proven = self.tree.prove_results(&[leaf_index], self.proof.clone());
-        let ProvenResult { leaf_index, salt, submitter, outcome, trade } = proven.results.pop()?;
-        Some(Receipt {
-            format_version: RECEIPT_FORMAT_VERSION,
-            chain_id: chain.id(),
-            trade,
-            result: outcome,
-            submitter,
-            height: self.height(),
-            block_id: self.block.id(),
-            leaf_index,
-            salt,
-            merkle_path: proven.siblings,
-            epoch_proofs: chain.list_epoch_proofs(self.proof.get_epoch()),
-            finality_proof: proven.finality_proof,
-        })
-    }
-}
 
 pub struct BlockSource {
     epochs: EpochRegistry,

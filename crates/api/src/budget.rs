@@ -18,10 +18,11 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 
-use self::account::{Account, ClientId};
-pub use self::admission::{admit_request, admit_signed_request, admit_transaction};
+pub use self::account::Account;
+use self::account::ClientId;
+pub use self::admission::{admit_signed_request, admit_transaction};
 pub use self::bucket::TokenBucket;
-pub use self::connection::{Connection, Reservation, read_cpu_clock_us};
+pub use self::connection::{Connection, Reservation, VerifiedToken, read_cpu_clock_us};
 use self::recent_ids::RecentIds;
 use crate::Limits;
 

@@ -10,6 +10,7 @@ mod config;
 mod error;
 mod extract;
 mod fault;
+mod node_handle;
 mod panics;
 mod permanent_record;
 mod recent_blocks;
@@ -21,72 +22,24 @@ pub mod static_files;
 mod tls;
 
 use std::path::Path;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::thread;
 
-use hinterland_api_types::{BlockTiming, Diagnosis, NodeReadiness};
+use hinterland_api_types::BlockTiming;
 use hinterland_ledger::LedgerView;
 use hinterland_storage::{StorageError, StoreReader};
-use hinterland_types::{
-    Batch, Directory, EpochRegistry, FinalizedBlock, Height, NodeStatus, ResultTree,
-    SubmissionError, Timestamp,
-};
+use hinterland_types::{Directory, EpochRegistry, FinalizedBlock, Height, ResultTree, Timestamp};
 use tokio::net::TcpListener;
 
 pub use crate::blocks::MemberIndexer;
 pub use crate::config::{ApiConfig, Limits, Rate, TlsFiles};
+pub use crate::node_handle::{NodeHandle, SubmissionFuture};
 pub use crate::panics::{ContainedPanic, contain_panic, install_panic_policy};
 pub use crate::permanent_record::IdentityRecorder;
 pub use crate::routes::openapi::adapt_for_generators;
 use crate::state::ServerState;
 pub use crate::tls::TlsError;
 use crate::tls::TlsServer;
-
-pub type SubmissionFuture<'a> =
-    Pin<Box<dyn Future<Output = Result<(), SubmissionError>> + Send + 'a>>;
-
-/// What the server needs from its node. No method may block.
-pub trait NodeHandle: Send + Sync {
-    /// Called for every read, so it should only copy a value. The node reports a
-    /// `finalized_height` only after it has restored or published that height.
-    fn get_status(&self) -> NodeStatus;
-
-    /// Offers a batch that has passed [`Batch::verify`]. A batch that the node already holds or has
-    /// executed is accepted again.
-    fn submit_batch(&self, batch: Arc<Batch>) -> SubmissionFuture<'_>;
-
-    /// Returns the metrics in the OpenMetrics text format.
-    fn encode_metrics(&self) -> String;
-
-    fn get_diagnosis(&self) -> Arc<Diagnosis> {
-        Arc::default()
-    }
-
-    /// Returns whether the node has yet to read its whole log since its start.
-    fn is_first_scrub_pending(&self) -> bool {
-        false
-    }
-
-    /// Returns whether the disk has no space for some missing blocks.
-    fn is_backfill_paused(&self) -> bool {
-        false
-    }
-
-    /// Returns whether pruning waits at a stored block that is declared lost.
-    fn holds_lost_blocks(&self) -> bool {
-        false
-    }
-
-    fn get_readiness(&self) -> NodeReadiness {
-        NodeReadiness::default()
-    }
-
-    /// Returns the time that the node's slots follow.
-    fn read_time(&self) -> Timestamp {
-        Timestamp::now()
-    }
-}
 
 /// A handle to the server. It is cheap to clone, and usable from any thread.
 #[derive(Clone)]

@@ -26,15 +26,6 @@ use crate::state::ServerState;
 /// index has dropped. The ledger also refuses the identities that a node with this lag has not seen yet.
 const MAX_LAG: Duration = Duration::from_millis(2 * QuarterHour::LENGTH_MS);
 
-/// An [`IdentityRecord`] that matches the log.
-pub struct OpenRecord {
-    record: Arc<IdentityRecord>,
-    /// The expiry slot of a recorded block, or 0 while none is known. The log does not show it.
-    expiry_slot: Slot,
-    /// The height and the expiry slot of the view that the record is catching up with.
-    target: Option<(Height, Slot)>,
-}
-
 impl ServerState {
     fn needs_identity_record(&self) -> bool {
         match self.node.get_status().role {

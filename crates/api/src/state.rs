@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hinterland_api_types::{BlockTiming, ErrorCode, TimingRecord};
 use hinterland_ledger::LedgerView;
-use hinterland_storage::StoreReader;
+use hinterland_storage::{IdentityRecord, StoreReader};
 use hinterland_types::{
     Batch, Chain, Directory, EpochRegistry, FinalizedBlock, Height, Name, NodeState, NodeStatus,
     ResultTree, Slot, SubmissionError, Timestamp,
@@ -19,7 +19,6 @@ use crate::blocks::{BlockSource, ProvableBlock};
 use crate::budget::{Budgets, Connection};
 use crate::error::{ApiError, ApiResult};
 use crate::fault::Falsify;
-use crate::permanent_record::OpenRecord;
 use crate::recent_blocks::RecentBlocks;
 use crate::{ApiConfig, Limits, NodeHandle};
 
@@ -31,6 +30,15 @@ const DRIFT_DIVISOR: u32 = 1_000;
 /// time while it was active knows the chain's time.
 const MIN_PUBLICATION_SPAN: Duration = Duration::from_secs(3);
 const MAX_TIMING_COUNT: usize = 4_096;
+
+/// An [`IdentityRecord`] that matches the log.
+pub struct OpenRecord {
+    pub record: Arc<IdentityRecord>,
+    /// The expiry slot of a recorded block, or 0 while none is known. The log does not show it.
+    pub expiry_slot: Slot,
+    /// The height and the expiry slot of the view that the record is catching up with.
+    pub target: Option<(Height, Slot)>,
+}
 
 pub struct ServerState {
     /// In epoch 0, for what the genesis file fixes. Nodes and proofs need `epochs`.

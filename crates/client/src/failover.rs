@@ -13,7 +13,7 @@ use hinterland_types::{NodeId, Role};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::transfers::Transfers;
-pub(crate) use self::transfers::{TIME_PER_BYTE, run_until_silent};
+pub(crate) use self::transfers::{Answer, REQUEST_TIMEOUT, TIME_PER_BYTE, run_until_silent};
 use crate::ReadErrorKind;
 use crate::transport::NodeError;
 
@@ -21,13 +21,8 @@ use crate::transport::NodeError;
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// The pause after every node has failed.
 const ROUND_DELAY: Duration = Duration::from_millis(100);
-/// The silence after which a request fails.
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The limit when every node is asked at once.
 pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 256;
-
-/// The node that answered or failed last, with its answer.
-pub(crate) type Answer<T> = (NodeId, Result<T, NodeError>);
 
 /// Returns the first success. A failure starts requests to two further nodes. A negative answer
 /// has no proof, so it is returned only when `quorum` has given the same one.

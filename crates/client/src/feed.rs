@@ -19,12 +19,12 @@ use hinterland_client_core::session::Session;
 use hinterland_types::{
     CompactResults, Height, Name, NodeId, Outcome, ProofError, Role, Timestamp, VerifiedResults,
 };
+use hyper::body::Incoming;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
 
 use self::frames::FrameStream;
 use self::nearest::{NearestNodes, RoundTrips};
-use self::opening::OpenFeed;
 use crate::failover::{Answer, REQUEST_TIMEOUT};
 use crate::transport::{NodeError, Payload};
 use crate::{ChainReader, SubmitError};
@@ -82,6 +82,13 @@ pub(crate) struct Feed {
 
 fn get_first_index(reader: &ChainReader, participant: Name) -> usize {
     reader.get_directory().find_participant_index(participant).unwrap_or(0)
+}
+
+struct OpenFeed {
+    node: NodeId,
+    body: Incoming,
+    /// The time from the request to the head of its response.
+    duration: Duration,
 }
 
 fn list_feed_nodes(reader: &ChainReader, participant: Name) -> Vec<NodeId> {

@@ -18,6 +18,7 @@ mod sources;
 mod status_pacer;
 mod trades;
 mod trust;
+mod trust_state;
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -43,7 +44,7 @@ pub(crate) use self::search::ResultSearch;
 pub use self::settlements::*;
 pub use self::sources::*;
 pub use self::trades::*;
-use self::trust::ReaderTrust;
+use self::trust_state::ReaderTrust;
 use crate::feed_progress::FeedProgress;
 use crate::transport::Transport;
 use crate::{ClientOptions, ConfigError};

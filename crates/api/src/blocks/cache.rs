@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hinterland_types::Height;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::ProvableBlock;
+use super::provable::ProvableBlock;
 
 #[derive(Default)]
 pub struct BlockCache {

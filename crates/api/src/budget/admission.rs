@@ -4,60 +4,33 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody, to_bytes};
-use axum::extract::{Request, State};
-use axum::http::{HeaderMap, HeaderValue, header};
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use hinterland_api_types::ErrorCode;
-use hinterland_types::{Authority, Name, Reader, Timestamp, Transaction};
+use hinterland_types::{Authority, Name, Transaction};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Account, ClientId, Connection};
 use crate::error::{ApiError, ApiResult};
-use crate::extract::parse_token;
-use crate::panics::contain_future;
-use crate::state::ServerState;
 
 /// A response of at most this length is sent even to a member without free memory.
 const MAX_SMALL_RESPONSE_BYTES: usize = 4 * 1024;
 
-/// The connection's latest valid token. It selects an account, and authorises nothing.
-pub struct VerifiedToken {
-    header: HeaderValue,
-    expiry: Timestamp,
-    directory_digest: hinterland_types::Hash,
-    account: Arc<Account>,
-}
-
 impl Connection {
-    /// Returns the account of the subject of a valid token. The budget of the address does not
-    /// precede this check, because a member may share its address with a client that has none left.
-    fn find_member_account(
+    /// Charges the request to the member's account that `find_account` returns, or else to the address.
+    /// The budget of the address does not precede `find_account`, because a member may share its address
+    /// with a client that has none left.
+    pub async fn admit_request(
         &self,
-        state: &ServerState,
-        headers: &HeaderMap,
-    ) -> Option<Arc<Account>> {
-        let header = headers.get(header::AUTHORIZATION)?;
-        let directory = state.blocks.get_directory();
-        let directory_digest = directory.digest();
-        let mut cached = self.verified_token.lock();
-        if let Some(token) = &*cached
-            && (&token.header, token.directory_digest) == (header, directory_digest)
-            && state.get_token_time(token.expiry) < token.expiry
-        {
-            return Some(token.account.clone());
-        }
-        let token = parse_token(headers).ok()?;
-        let now = state.get_token_time(token.expiry());
-        let (Reader::Participant(subject) | Reader::Auditor(subject)) =
-            token.verify(&state.chain, &directory, now).ok()?;
-        let account = self.budgets.get_account(ClientId::Member(subject));
-        let header = HeaderValue::from_bytes(header.as_bytes()).ok()?;
-        let expiry = token.expiry();
-        *cached =
-            Some(VerifiedToken { header, expiry, directory_digest, account: account.clone() });
-        Some(account)
+        find_account: impl FnOnce() -> Option<Arc<Account>>,
+    ) -> ApiResult<()> {
+        self.charge_cpu_time();
+        self.record_activity();
+        self.set_account(find_account().unwrap_or_else(|| self.address_account.clone()));
+        self.check_budget().await
+    }
+
+    pub fn get_member_account(&self, member: Name) -> Arc<Account> {
+        self.budgets.get_account(ClientId::Member(member))
     }
 
     fn has_memory(&self, client: ClientId, reserved_bytes: usize) -> bool {
@@ -118,7 +91,7 @@ impl Connection {
     }
 
     /// Charges `body` until it is sent. A stream produces a frame only while CPU time is left.
-    async fn reserve_body(self: Arc<Self>, body: Body) -> ApiResult<Body> {
+    pub async fn reserve_body(self: Arc<Self>, body: Body) -> ApiResult<Body> {
         if body.size_hint().exact().is_some() {
             let bytes = to_bytes(body, usize::MAX).await.expect("the body is in memory");
             // Concurrent requests were all admitted before any had a response.
@@ -138,29 +111,13 @@ impl Connection {
     }
 }
 
-/// The middleware of every route.
-pub async fn admit_request(
-    State(state): State<Arc<ServerState>>,
-    request: Request,
-    next: Next,
-) -> ApiResult<Response> {
-    let connection = Connection::get_current();
-    connection.charge_cpu_time();
-    connection.record_activity();
-    let member_account = connection.find_member_account(&state, request.headers());
-    connection.set_account(member_account.unwrap_or_else(|| connection.address_account.clone()));
-    connection.check_budget().await?;
-    let (parts, body) = contain_future(next.run(request)).await?.into_parts();
-    Ok((parts, connection.reserve_body(body).await?).into_response())
-}
-
 /// Charges a request without a token to `signer`, who has signed the verified and unexpired message
 /// `id`. Whoever has seen the message can send it, so its sender pays for each repetition.
 pub async fn admit_signed_request(signer: Name, id: impl Hash) -> ApiResult<()> {
     let connection = Connection::get_current();
     let is_new = connection.budgets.recent_ids.lock().insert_id(id);
     if is_new && !connection.get_account().client.is_member() {
-        connection.set_account(connection.budgets.get_account(ClientId::Member(signer)));
+        connection.set_account(connection.get_member_account(signer));
         connection.check_budget().await?;
     }
     Ok(())

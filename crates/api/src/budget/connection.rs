@@ -8,11 +8,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
+use axum::http::HeaderValue;
+use hinterland_types::{Hash, Timestamp};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
-use super::admission::VerifiedToken;
 use super::{Account, Budgets};
 use crate::panics::{ContainedPanic, contain_future, contain_panic};
 
@@ -31,10 +32,18 @@ pub struct Connection {
     pub(super) id: u64,
     pub(super) budgets: Arc<Budgets>,
     pub(super) address_account: Arc<Account>,
-    pub(super) verified_token: Mutex<Option<VerifiedToken>>,
+    pub verified_token: Mutex<Option<VerifiedToken>>,
     usage: Mutex<Usage>,
     reserved_bytes: AtomicUsize,
     close_request: Notify,
+}
+
+/// The connection's latest valid token. It selects an account, and authorises nothing.
+pub struct VerifiedToken {
+    pub header: HeaderValue,
+    pub expiry: Timestamp,
+    pub directory_digest: Hash,
+    pub account: Arc<Account>,
 }
 
 struct Usage {

@@ -10,8 +10,7 @@ use hinterland_types::{
     BlockState, FinalizedBlock, Height, IndexEntry, QuarterHour, ResultLocation, Slot,
 };
 
-use super::OpenRecord;
-use crate::state::ServerState;
+use crate::state::{OpenRecord, ServerState};
 
 /// The record follows the chain in steps of a minute, each of which writes a partition.
 const STEP_INTERVAL: Duration = Duration::from_millis(QuarterHour::LENGTH_MS / 15);

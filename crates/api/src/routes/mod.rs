@@ -2,6 +2,7 @@
 //! description share.
 
 mod accounts;
+mod admission;
 mod batches;
 mod block_ranges;
 mod books;
@@ -34,7 +35,7 @@ use hinterland_api_types::{BINARY_MEDIA_TYPE, ErrorCode};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::budget::admit_request;
+use self::admission::admit_request;
 use crate::error::ApiError;
 use crate::state::ServerState;
 

@@ -12,10 +12,11 @@ use futures_util::future::{AbortHandle, Aborted, abortable};
 use hinterland_types::NodeId;
 use tokio::time::{Instant, timeout};
 
-use super::{Answer, REQUEST_TIMEOUT};
 use crate::received_bytes::RECEIVED_BYTES;
 use crate::transport::NodeError;
 
+/// The silence after which a request fails.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time over which the rates of requests are compared.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Fewer bytes in a sample, or in `REQUEST_TIMEOUT`, count as silence.
@@ -25,6 +26,9 @@ const MIN_COMPETING_BYTES: usize = 16 * 1_024;
 const MAX_TRIAL_INTERVAL: Duration = Duration::from_secs(4);
 /// The greatest extension of a read's timeout per byte of a response, which requires 8 kB/s.
 pub(crate) const TIME_PER_BYTE: Duration = Duration::from_micros(125);
+
+/// The node that answered or failed last, with its answer.
+pub(crate) type Answer<T> = (NodeId, Result<T, NodeError>);
 
 /// Runs `request` until it ends or is silent for `REQUEST_TIMEOUT`, and counts `received_bytes`.
 pub(crate) async fn run_until_silent<T>(

@@ -1,25 +1,15 @@
 //! Opens the feed on the first node that answers.
 
-use std::time::Duration;
-
 use hinterland_api_types::ErrorCode;
 use hinterland_types::{Height, NodeId};
-use hyper::body::Incoming;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Feed, list_feed_nodes};
+use super::{Feed, OpenFeed, list_feed_nodes};
 use crate::ChainReader;
 use crate::failover::REQUEST_TIMEOUT;
 use crate::transport::{NodeError, Payload};
-
-pub(super) struct OpenFeed {
-    pub node: NodeId,
-    pub body: Incoming,
-    /// The time from the request to the head of its response.
-    pub duration: Duration,
-}
 
 impl Feed {
     /// Asks `preferred`, and one more node after each failure and while none answers. The earlier

@@ -5,6 +5,7 @@
 
 mod buffer;
 mod pages;
+mod query;
 #[cfg(test)]
 mod tests;
 
@@ -20,36 +21,10 @@ use hinterland_types::{
 
 pub use self::buffer::SettledTrades;
 use self::buffer::TradeBuffer;
+pub use self::query::SettlementQuery;
 use super::{ChainReader, HistorySources, Verified, check_min_height, convert_answer};
 use crate::transport::{NodeError, Payload};
 use crate::{ReadError, ReadErrorKind, SettlementError};
-
-/// Selects the settled trades to which `participant` is a party.
-#[derive(Debug, Clone)]
-pub struct SettlementQuery {
-    pub participant: Name,
-    /// The values of `delivery_start`. A node sends all trades of the UTC days that they touch.
-    pub deliveries: Range<QuarterHour>,
-    /// The last block to cover. The default is the latest.
-    pub height: Option<Height>,
-    /// Selects only the trades with this identity.
-    pub identity: Option<TradeIdentity>,
-}
-
-impl SettlementQuery {
-    pub(super) fn selects_trade(&self, trade: &Trade) -> bool {
-        self.deliveries.contains(&trade.delivery_start)
-            && trade.has_party(self.participant)
-            && self.identity.as_ref().is_none_or(|identity| trade.to_identity() == *identity)
-    }
-
-    fn touches_day(&self, day: DeliveryDay) -> bool {
-        let Range { start, end } = self.deliveries;
-        start < end
-            && DeliveryDay::containing(start) <= day
-            && day <= DeliveryDay::containing(QuarterHour(end.0 - 1))
-    }
-}
 
 impl ChainReader {
     /// Returns exactly the trades that `query` selects, in order of settlement and with the cancelled ones,

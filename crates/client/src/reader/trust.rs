@@ -1,72 +1,23 @@
 //! Refuses a chain that verifiably lacks the trusted block, or a block that this reader has verified.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hinterland_api_types::ErrorCode;
 use hinterland_client_core::quorum::Quorum;
-use hinterland_trust::{Contradiction, TrustError, TrustState, TrustedBlock};
-use hinterland_types::{BlockHeader, Chain, EpochProof, Height, NodeId, ProofError, Role};
-use tokio::sync::watch;
+use hinterland_trust::{Contradiction, TrustState, TrustedBlock};
+use hinterland_types::{BlockHeader, EpochProof, Height, NodeId, ProofError, Role};
 use tokio::time::{Instant, timeout};
 
 use super::ChainReader;
 use crate::failover::{Answer, query_nodes};
 use crate::transport::NodeError;
-use crate::trust_store::TrustStore;
 
 /// This many nodes, or f + 1 if that is fewer, are asked for the trusted block. One that was not
 /// rolled back with the others may still have it.
 const MAX_WITNESS_COUNT: usize = 3;
 const LINK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
-
-pub(super) struct ReaderTrust {
-    store: Arc<TrustStore>,
-    /// Set at most once. Every later read fails with it.
-    contradiction: watch::Sender<Option<Contradiction>>,
-    observations: Mutex<Observations>,
-}
-
-#[derive(Default)]
-struct Observations {
-    /// The highest block that this reader has verified.
-    latest_block: Option<TrustedBlock>,
-    /// A verified restore certificate of an ended epoch, which retired keys may have signed.
-    suspected_restore: Option<Contradiction>,
-    /// The validators that have served a restore which contradicts the known epochs.
-    restored_validators: BTreeSet<NodeId>,
-}
-
-impl ReaderTrust {
-    /// Also returns `chain` in the latest trusted epoch.
-    pub fn open(chain: &Arc<Chain>) -> Result<(Self, Arc<Chain>), TrustError> {
-        let store = TrustStore::open(chain)?;
-        let trusted = store.get_chain();
-        let (own_genesis, other_genesis) = (chain.genesis(), trusted.genesis());
-        let chain = if trusted.epoch() <= chain.epoch() {
-            chain.clone()
-        } else if std::ptr::eq(own_genesis, other_genesis) || own_genesis == other_genesis {
-            trusted
-        } else {
-            // Genesis files of one chain may list different endpoints.
-            let proofs = trusted.list_epoch_proofs(trusted.epoch());
-            chain.import_epochs(&proofs).map_or_else(|_| chain.clone(), Arc::new)
-        };
-        let trust =
-            Self { store, contradiction: Default::default(), observations: Mutex::default() };
-        Ok((trust, chain))
-    }
-
-    fn refuse_chain(&self, contradiction: Contradiction) -> NodeError {
-        self.contradiction.send_modify(|first| *first = first.or(Some(contradiction)));
-        NodeError::Contradiction(contradiction)
-    }
-
-    fn lock_observations(&self) -> MutexGuard<'_, Observations> {
-        self.observations.lock().expect("no holder of the observations panics")
-    }
-}
 
 impl ChainReader {
     /// Returns why this reader refuses the chain. It then fails every read.

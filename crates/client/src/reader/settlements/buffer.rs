@@ -5,7 +5,7 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use borsh::BorshDeserialize;
 use hinterland_types::{BlockHeader, DateTime, Height, Timestamp, Trade, TradeEvent};
 
-use super::SettlementQuery;
+use super::query::SettlementQuery;
 
 pub(super) struct TradeBuffer<'a, S: Write> {
     query: &'a SettlementQuery,
