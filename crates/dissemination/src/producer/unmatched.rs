@@ -61,7 +61,7 @@ impl Pair {
 #[derive(Default, Clone, Copy)]
 pub(super) struct Participant {
     pub surplus: usize,
-    /// Includes the confirmations that seem to be withheld, as of the latest final block.
+    /// Includes the confirmations that seem to be withheld.
     pub unmatched_count: usize,
     /// Counts the trades of which it has confirmed either the first or the second side.
     pub recent_match_count: usize,
@@ -156,6 +156,7 @@ impl Unmatched {
                     let counts = self.pairs.entry(pair).or_default();
                     let is_awaited = counts.unmatched_count < counts.get_surplus_limit();
                     counts.unmatched_count += 1;
+                    self.participants[signer].unmatched_count += 1;
                     self.participants[signer].surplus += usize::from(is_awaited);
                     self.totals.surplus += usize::from(is_awaited);
                     awaited_count += usize::from(is_awaited);
@@ -201,6 +202,7 @@ impl Unmatched {
         let first_signer = &mut self.participants[confirmation.pair[0] as usize];
         let old_surplus = pair.get_surplus();
         pair.unmatched_count -= 1;
+        first_signer.unmatched_count -= 1;
         pair.recent_match_count += usize::from(second_signer.is_some());
         first_signer.surplus = first_signer.surplus - old_surplus + pair.get_surplus();
         self.totals.surplus = self.totals.surplus - old_surplus + pair.get_surplus();

@@ -210,7 +210,6 @@ fn withheld_confirmations_count_in_a_congestion_once_they_fill_half_of_the_pool(
     let mut streams = Streams::start();
     for (numbers, expected) in [(0..250_000, false), (250_000..251_000, true)] {
         streams.record_trades(1, [1, 2], numbers);
-        streams.unmatched.handle_final_block();
         assert_eq!(streams.is_ahead(1, [1, 2], 300_000), expected);
         assert!(!streams.is_batch_ahead(sign_trades(1, [1, 2], 300_000..301_000), false));
     }
