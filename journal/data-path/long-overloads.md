@@ -41,6 +41,7 @@ most trades split over two blocks. The log stores such a trade twice, which adde
 |---|---|---|
 | The first block of an overload holds mostly first sides, which are cheap. The estimate overshot, and the next block took seconds | A block raises the estimate only by its settled trades, or doubles it | In the simulator, the first 4 s settled 26,000 trades instead of 1,000, and bystanders had a p99 of 1.1 s instead of 3.6 |
 | After two overruns the estimate rose by an eighth per block, although full blocks took half of the budget | It rises by up to half | Not measured alone |
+| A pause of 4 s during a replay lowered the limit from 193,000 to 20,000 for the first block of the backlog | A single such replay at most halves it | Not measured alone |
 | With four cores per validator and 16 for all other processes, blocks of 650,000 to 760,000 took their producers 485 ms on average, and 8 slots were missed in 12 s | A producer also limits a block by its own last replay | Not measured alone |
 
 ## A withdrawal behind its member's own file
@@ -61,10 +62,14 @@ says nothing about anyone's pace. It now starts from the surpluses. A withdrawal
 
 - Without the preference for batches whose counterparts wait, and with a third of the allowance on saturated links too, one of seven streams of unnumbered batches fell to 1,470 of an equal 1,950 trades/s on one seed.
   Both are back as they were.
+- With a burst of 5,000 trades between two more of 400 members every 500 ms, on top of a full load, the pending confirmations rose to 146,000 in 60 s, although the limits were set for a pool of 100,000.
+  Waiting for silent counterparties once half of the pool was in use held them at 80,000 for 12 s. Then everyone waited for someone, the congestion ended, and they jumped to 188,000. Applying that
+  rule without congestion too changed nothing. Both were dropped.
 - A collapse with four-core validators looked like a stuck mode of pacing, because no thread was saturated. The 16 cores of all other processes were, at 15.2.
 
 ## What remains
 
 - Batches without sequence numbers still race for the allowance. In the simulator's Zipf overload they reached 64,000 pending confirmations after 45 s, still rising, against a flat 40,000.
 - Producers count only the last 120 blocks. Older pending confirmations can fill the pool without their knowledge.
-- A burst between two members that have not traded lately looks withheld until half of the pool is in use.
+- A burst between two members that have not traded lately looks withheld until half of the pool is in use. Even then each member without unmatched confirmations may send one batch, which
+  is full if its client has not been refused yet. Bursts of hundreds of different members during an overload can therefore still fill the pool.

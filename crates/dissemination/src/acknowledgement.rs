@@ -19,6 +19,8 @@ pub(crate) const MIN_SIZE_LIMIT: u32 = 200;
 pub(crate) const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(200);
 /// An unchanged report is repeated at this interval, for a producer that has missed it.
 const REPETITION_INTERVAL: Duration = Duration::from_secs(1);
+/// A replay that takes this many budgets may have been interrupted.
+const PAUSE_FACTOR: u32 = 5;
 
 pub(crate) struct Acknowledger {
     sent_at: Instant,
@@ -128,11 +130,19 @@ impl ReplayCapacity {
         self.recent_overruns = self.recent_overruns << 1 | u16::from(is_overrun);
         // Fixed costs dominate a small block, so one that is in time proves no lack of capacity.
         let is_small = size < self.estimate.min(parameters.base_block_size) / 2;
-        let min_estimate = if is_small && !is_overrun { self.estimate } else { MIN_SIZE_LIMIT };
+        // A large block that was expected to fit, and alone takes this long, has met a pause of the machine.
+        let is_paused = self.recent_overruns == 1
+            && duration > PAUSE_FACTOR * budget
+            && (parameters.base_block_size + 1..=self.estimate).contains(&size);
+        let min_estimate = match (is_paused, is_small && !is_overrun) {
+            (true, _) => self.estimate / 2,
+            (_, true) => self.estimate,
+            _ => MIN_SIZE_LIMIT,
+        };
         // A confirmation that becomes pending costs less than the one that matches it.
         let proven = get_capacity(trade_count.saturating_mul(2));
         // The cost also varies between blocks, so near the capacity the estimate rises at most halfway to
-        // twice this block's size. A single overrun may be a pause of the machine.
+        // twice this block's size.
         let max_estimate = if self.recent_overruns.count_ones() > 1 {
             let halfway = self.estimate.midpoint(proven.min(size.saturating_mul(2)));
             halfway.max(self.estimate + self.estimate / 8)
@@ -171,6 +181,12 @@ mod tests {
     fn estimate_recovers_at_once_from_one_overrun_and_by_at_most_half_from_two() {
         let replays = [(6_000, 600), (4_000, 40), (40_000, 800), (20_000, 40), (9_000, 9)];
         assert_eq!(list_estimates(&replays), [4_000, 40_000, 20_000, 30_000, 33_750]);
+    }
+
+    #[test]
+    fn pause_during_a_replay_halves_the_estimate_unless_it_repeats() {
+        let replays = [(100_000, 200), (200_000, 4_000), (100_000, 4_000)];
+        assert_eq!(list_estimates(&replays), [200_000, 100_000, 10_000]);
     }
 
     #[test]
