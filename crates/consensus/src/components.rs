@@ -160,7 +160,7 @@ impl Components {
     }
 
     /// Lets every component act on the current state, in the order in which a block passes them.
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn poll_components(&mut self, context: &mut Context) {
         let Self { replica, fallback, validator, leader, producer, .. } = self;
         if let Some(leader) = leader {
             leader.aggregate_signatures(context, replica.certificates_mut());
@@ -187,15 +187,15 @@ impl Components {
         if context.chain.find_other_release().is_some() {
             return replica.execute_blocks(context, demand);
         }
-        fallback.advance(context, replica, &mut demand);
+        fallback.poll_attempt(context, replica, &mut demand);
         if let Some(leader) = leader {
-            leader.advance(context, replica, fallback, &mut demand);
+            leader.poll_broadcasts(context, replica, fallback, &mut demand);
         }
         if let Some(producer) = producer {
             producer.build_requested_block(context, replica, &mut demand);
         }
         if let Some(validator) = validator {
-            validator.advance(context, replica, fallback);
+            validator.poll_votes_and_timeouts(context, replica, fallback);
             validator
                 .voter
                 .find_pending_vote()

@@ -108,7 +108,7 @@ impl<'a> Context<'a> {
         deadline <= self.now.monotonic
     }
 
-    /// Makes the components advance again at `deadline`, if that is in the future. Each `advance`
+    /// Has the components polled again at `deadline`, if that is in the future. Each `poll_components`
     /// starts without timers.
     pub fn set_timer(&mut self, deadline: Instant) {
         if !self.is_due(deadline) {

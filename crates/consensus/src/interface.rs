@@ -192,7 +192,7 @@ pub trait Protocol: Send {
     fn get_status(&self, now: Time) -> NodeStatus;
 
     /// Returns whether recovery has received the statuses of a quorum of the node's epoch.
-    fn has_statuses(&self) -> bool;
+    fn has_recovery_quorum(&self) -> bool;
 
     fn get_data_statistics(&self) -> Statistics;
 }

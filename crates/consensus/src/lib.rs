@@ -22,7 +22,7 @@
 //! `producer`, `validator::rounds`, `voter`, `leader::votes` and `replica::execution`.
 //!
 //! A message handler verifies and records a message, and may answer it or pass it on. After every
-//! event that concerns more than the data path, each component's `advance` method compares its state
+//! event that concerns more than the data path, each component's `poll_*` method compares its state
 //! with the clock, and proposes, votes or times out. Only `set_timer`, `try_acquire` and the methods
 //! named `poll_*` arm a timer.
 //!

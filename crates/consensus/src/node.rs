@@ -188,7 +188,7 @@ impl Node {
         self.components.handle_event(&mut context, event);
         let data_deadline = loop {
             if must_advance {
-                self.components.advance(&mut context);
+                self.components.poll_components(&mut context);
             }
             let data_deadline = context.data.advance();
             must_advance = self.components.handle_data_outputs(&mut context);
@@ -222,8 +222,8 @@ impl Protocol for Node {
         self.data.get_statistics()
     }
 
-    fn has_statuses(&self) -> bool {
-        self.components.replica.has_statuses()
+    fn has_recovery_quorum(&self) -> bool {
+        self.components.replica.has_recovery_quorum()
     }
 
     fn handle_event(&mut self, now: Time, mut event: Event) -> Output {

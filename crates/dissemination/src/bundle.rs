@@ -6,11 +6,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{NodeId, ProducerIndex};
 
-use crate::{Acknowledgement, Position, StreamId, Tag, TaggedAcknowledgement};
+use crate::{Acknowledgement, StreamId, StreamOffset, Tag, TaggedAcknowledgement};
 
 #[derive(Debug, Default, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AcknowledgementBundle {
-    positions: Vec<(StreamId, Position)>,
+    positions: Vec<(StreamId, StreamOffset)>,
     entries: Vec<Entry>,
 }
 

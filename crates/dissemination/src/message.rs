@@ -134,7 +134,7 @@ pub struct TaggedAcknowledgement {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgement {
-    pub positions: Vec<(StreamId, Position)>,
+    pub positions: Vec<(StreamId, StreamOffset)>,
     /// The number of confirmations that the validator replays within the replay budget.
     pub replay_capacity: u32,
 }
@@ -143,7 +143,7 @@ pub struct Acknowledgement {
 #[derive(
     Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
-pub struct Position {
+pub struct StreamOffset {
     pub chunk_count: u64,
     /// The first 16 bytes of the digest of the last of them.
     pub digest: u128,

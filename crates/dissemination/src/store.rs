@@ -10,7 +10,7 @@ use hinterland_types::{Batch, Hash, ProducerIndex};
 
 use crate::chunk::decode_run;
 use crate::context::Context;
-use crate::{Chunk, ChunkId, MAX_RUN_BYTES, Position, StreamId, StreamStatus};
+use crate::{Chunk, ChunkId, MAX_RUN_BYTES, StreamId, StreamOffset, StreamStatus};
 
 /// The current stream of a producer, and the one before its restart.
 pub(crate) const MAX_STREAMS_PER_PRODUCER: usize = 2;
@@ -68,7 +68,7 @@ pub(crate) struct Run {
 pub(crate) struct Stream {
     pub chunks: BTreeMap<u64, StoredChunk>,
     pub first_needed: u64,
-    pub position: Position,
+    pub position: StreamOffset,
     /// The number of chunks that are known to exist.
     pub known_count: u64,
     /// The greatest `sequence` of the stream's signed manifests.
@@ -108,7 +108,7 @@ impl Stream {
             && (index == self.first_needed
                 || next.chunk.header().previous_digest.truncate() == self.position.digest)
         {
-            self.position = Position { chunk_count: index + 1, digest: next.digest.truncate() };
+            self.position = StreamOffset { chunk_count: index + 1, digest: next.digest.truncate() };
         }
     }
 

@@ -81,7 +81,7 @@ pub(crate) fn decide_outcome(transition: &mut Transition, request: &Request) -> 
         // An agent confirms both sides, which replaces either party's pending confirmation.
         _ if is_agent => check_credit(transition, request),
         Some(pending) if pending.submitter == request.submitter => {
-            let may_replace = (intent.is_correction() && !transition.is_overtaken(request))
+            let may_replace = (intent.is_correction() && !transition.has_later_terms(request))
                 || !transition.rules.has_intents;
             if may_replace || pending.trade_digest == request.trade_digest {
                 Outcome::Pending

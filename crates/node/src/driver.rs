@@ -131,8 +131,9 @@ impl Driver {
         }
         let status = self.protocol.get_status(now);
         let has_gap = self.handle.health.get_history().missing_block_count > 0;
-        self.dispatcher.epochs.advance(status.finalized_height, has_gap);
-        let signing_state = self.dispatcher.epochs.get_signing_state(self.protocol.has_statuses());
+        self.dispatcher.epochs.poll_peers_and_keys(status.finalized_height, has_gap);
+        let signing_state =
+            self.dispatcher.epochs.get_signing_state(self.protocol.has_recovery_quorum());
         self.handle.health.set_signing_state(signing_state);
         self.handle.set_status(status);
         self.dispatcher.metrics.event_seconds.observe(start.elapsed().as_secs_f64());

@@ -74,7 +74,7 @@ impl EpochFollower {
         self.writes.push_write(Write::Epoch(self.current.clone()));
     }
 
-    pub fn advance(&mut self, published_height: Height, has_gap: bool) {
+    pub fn poll_peers_and_keys(&mut self, published_height: Height, has_gap: bool) {
         let peer_scope = select_peer_scope(&self.current.chain, published_height, has_gap);
         if peer_scope != self.peer_scope {
             self.connect_peers(peer_scope);

@@ -47,7 +47,7 @@ impl Forwarder {
 
     /// A standby waits a round trip longer than the validators. On a healthy chain all of them have
     /// reported the new height by then, and it sends nothing.
-    pub fn advance(&mut self, context: &mut Context, replica: &Replica) {
+    pub fn poll_forwarding(&mut self, context: &mut Context, replica: &Replica) {
         let certificates = replica.certificates();
         let term = certificates.term();
         let qcs = certificates.iter_unfinalized_qcs().filter(|_| term.is_attempt());

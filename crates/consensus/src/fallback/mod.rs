@@ -111,9 +111,9 @@ impl Fallback {
         Ok(())
     }
 
-    pub fn advance(&mut self, context: &mut Context, replica: &Replica, demand: &mut Demand) {
+    pub fn poll_attempt(&mut self, context: &mut Context, replica: &Replica, demand: &mut Demand) {
         // A timeout certificate has to arrive before the items of its attempt.
-        self.forwarder.advance(context, replica);
+        self.forwarder.poll_forwarding(context, replica);
         self.responsiveness.observe_term(context, replica);
         let certificates = replica.certificates();
         if self.blocks.parent() != certificates.final_block() {
@@ -126,7 +126,7 @@ impl Fallback {
             self.blocks.build_own_block(context, replica, demand);
         }
         let own_block = self.blocks.find_own_block(context).cloned();
-        self.resume.advance(context, certificates.term(), own_block.is_some());
+        self.resume.poll_request(context, certificates.term(), own_block.is_some());
         // A validator leaves the attempt's own certificates to the standbys. If it has started late, it
         // could otherwise lock one that all others refuse, and lose its vote in round 3.
         let high_qc = Some(certificates.high_qc())

@@ -41,7 +41,7 @@ impl Responsiveness {
 
     pub fn observe_term(&mut self, context: &Context, replica: &Replica) {
         let term = replica.certificates().term();
-        if !replica.has_statuses() || self.term.replace(term).is_none_or(|old| old == term) {
+        if !replica.has_recovery_quorum() || self.term.replace(term).is_none_or(|old| old == term) {
             return;
         }
         let now = context.now.monotonic;

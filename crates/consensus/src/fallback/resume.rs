@@ -35,7 +35,7 @@ impl Resume {
     }
 
     /// A standby waits for its own fallback block, without which the next attempt could fail too.
-    pub fn advance(&mut self, context: &mut Context, term: Term, has_own_block: bool) {
+    pub fn poll_request(&mut self, context: &mut Context, term: Term, has_own_block: bool) {
         for (validator, _) in self.connections.extract_if(.., |_, has_sent| *has_sent) {
             self.is_request_due |= self.served_validators.insert(validator);
         }

@@ -232,8 +232,8 @@ impl Protocol for FaultyNode {
         self.honest.get_status(now)
     }
 
-    fn has_statuses(&self) -> bool {
-        self.honest.has_statuses()
+    fn has_recovery_quorum(&self) -> bool {
+        self.honest.has_recovery_quorum()
     }
 
     fn get_data_statistics(&self) -> Statistics {

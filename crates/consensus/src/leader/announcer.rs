@@ -20,7 +20,7 @@ pub(super) struct Announcer {
 
 impl Announcer {
     /// The leader's open proposal carries the certificate of `justify_view`.
-    pub fn advance(
+    pub fn poll_announcements(
         &mut self,
         context: &mut Context,
         certificates: &Certificates,

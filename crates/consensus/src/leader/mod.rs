@@ -68,15 +68,16 @@ impl Leader {
 
     /// Forms the certificates for which enough signatures have arrived.
     pub fn aggregate_signatures(&mut self, context: &mut Context, certificates: &mut Certificates) {
-        self.statuses.advance(context, certificates, &mut self.suspects);
-        self.timeouts.advance(context, certificates, &mut self.suspects);
-        while let Some(qc) = self.votes.advance(context, certificates, &mut self.suspects) {
+        self.statuses.poll_certificate(context, certificates, &mut self.suspects);
+        self.timeouts.poll_certificate(context, certificates, &mut self.suspects);
+        while let Some(qc) = self.votes.poll_certificate(context, certificates, &mut self.suspects)
+        {
             self.new_qcs.push(qc);
         }
     }
 
     /// Proposes, and sends certificates and heartbeats.
-    pub fn advance(
+    pub fn poll_broadcasts(
         &mut self,
         context: &mut Context,
         replica: &Replica,
@@ -85,12 +86,17 @@ impl Leader {
     ) {
         let certificates = replica.certificates();
         self.follow_term(context, certificates);
-        if let Some(proposer) = self.proposer.as_mut().filter(|_| replica.has_statuses()) {
+        if let Some(proposer) = self.proposer.as_mut().filter(|_| replica.has_recovery_quorum()) {
             let inputs = Inputs { replica, fallback, detector: &self.detector, votes: &self.votes };
-            proposer.advance(context, &inputs, &self.leader_key, demand);
+            proposer.poll_proposal(context, &inputs, &self.leader_key, demand);
         }
         let justify_view = self.proposer.as_ref().and_then(Proposer::find_justify_view);
-        self.announcer.advance(context, certificates, self.new_qcs.drain(..), justify_view);
+        self.announcer.poll_announcements(
+            context,
+            certificates,
+            self.new_qcs.drain(..),
+            justify_view,
+        );
         self.send_heartbeats(context, replica);
     }
 

@@ -97,7 +97,7 @@ impl Proposer {
     }
 
     /// Proposes, and asks for the next block.
-    pub(super) fn advance(
+    pub(super) fn poll_proposal(
         &mut self,
         context: &mut Context,
         inputs: &Inputs,

@@ -75,7 +75,7 @@ impl StatusAggregator {
         Ok(())
     }
 
-    pub fn advance(
+    pub fn poll_certificate(
         &mut self,
         context: &mut Context,
         certificates: &Certificates,

@@ -73,7 +73,7 @@ impl TimeoutAggregator {
         Ok(())
     }
 
-    pub fn advance(
+    pub fn poll_certificate(
         &mut self,
         context: &mut Context,
         certificates: &mut Certificates,

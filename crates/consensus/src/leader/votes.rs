@@ -119,7 +119,7 @@ impl VoteAggregator {
     }
 
     /// Returns a certificate that has just formed.
-    pub fn advance(
+    pub fn poll_certificate(
         &mut self,
         context: &mut Context,
         certificates: &mut Certificates,

@@ -227,7 +227,7 @@ impl Replica {
     }
 
     /// Returns whether a quorum's statuses have arrived, so that `high_qc` covers every lock.
-    pub fn has_statuses(&self) -> bool {
+    pub fn has_recovery_quorum(&self) -> bool {
         matches!(self.recovery, Recovery::Complete { .. })
     }
 
@@ -268,9 +268,9 @@ impl Replica {
 
     /// Continues recovery, and notes the time if a new final block has become known.
     pub fn track_progress(&mut self, context: &mut Context) {
-        self.recovery.advance(context);
-        if self.has_statuses() {
-            self.earlier_votes.advance(&self.certificates, self.published_height);
+        self.recovery.poll_requests(context);
+        if self.has_recovery_quorum() {
+            self.earlier_votes.update_phase(&self.certificates, self.published_height);
         }
         let final_height = self.certificates.final_block().height;
         let has_chain_started = context.now.wall >= context.chain.genesis().genesis_time_ms;
@@ -325,9 +325,9 @@ impl Replica {
         if !self.has_safety_record && signers.all(|signer| Some(signer) == own_index) {
             return Ok(());
         }
-        let had_statuses = self.has_statuses();
+        let had_recovery_quorum = self.has_recovery_quorum();
         self.recovery.handle_certificate(context, &mut self.certificates, certificate)?;
-        if self.has_statuses() != had_statuses {
+        if self.has_recovery_quorum() != had_recovery_quorum {
             self.has_safety_record = true;
             self.read_height.get_or_insert(self.certificates.high_qc().block().height);
             // The time that connecting and recovering took is part of the gap that clients see.

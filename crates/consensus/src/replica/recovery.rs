@@ -47,7 +47,7 @@ pub(super) enum Recovery {
 }
 
 impl Recovery {
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn poll_requests(&mut self, context: &mut Context) {
         if let Self::Collecting { nonce, resend } = self
             && resend.poll_tick(context, context.timing.heartbeat_interval * 2)
         {
@@ -113,7 +113,7 @@ impl EarlierVotes {
     }
 
     /// Requires a complete recovery.
-    pub fn advance(&mut self, certificates: &Certificates, published_height: Height) {
+    pub fn update_phase(&mut self, certificates: &Certificates, published_height: Height) {
         let justify_view = certificates.finalizing_qc().map(|qc| qc.data.justify_view);
         *self = match *self {
             Self::AwaitingRecovery => {

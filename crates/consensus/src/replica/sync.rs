@@ -11,7 +11,7 @@ use hinterland_types::{Height, NodeId, Parameters, ProofError};
 
 use super::Replica;
 use super::block_tree::Branch;
-use super::catch_up::{Position, SnapshotState, sample_peers};
+use super::catch_up::{ChainProgress, SnapshotState, sample_peers};
 use crate::context::{Context, PeerError};
 use crate::snapshot::MAX_PROOF_HEADERS;
 use crate::{ImportResult, Message, SnapshotRequest, SyncProgress, SyncedBlock};
@@ -31,8 +31,8 @@ const MIN_STREAMED_LARGE_BLOCKS: u64 = 8;
 const PROGRESS_REQUEST_COUNT: usize = 3;
 
 impl Replica {
-    pub(super) fn get_position(&self) -> Position {
-        Position {
+    pub(super) fn get_position(&self) -> ChainProgress {
+        ChainProgress {
             final_height: self.certificates.final_block().height,
             finalized: self.tree.finalized(),
             finalized_block_size: self.finalized_block_size,
@@ -88,7 +88,7 @@ impl Replica {
     /// Tells the data path how far the node is behind. A node that can lead keeps the streams, because
     /// a producer's pool consists of them, and a leader watches for late blocks.
     pub(super) fn report_lag(&self, context: &mut Context) {
-        let Position { final_height, finalized, .. } = self.get_position();
+        let ChainProgress { final_height, finalized, .. } = self.get_position();
         let parameters = context.chain.parameters();
         let divisor = if context.data.lag() == Lag::Long { 2 } else { 1 };
         let is_long = || {

@@ -92,7 +92,12 @@ impl Validator {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, replica: &Replica, fallback: &Fallback) {
+    pub fn poll_votes_and_timeouts(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        fallback: &Fallback,
+    ) {
         if !self.voter.recover_lock(context, replica) {
             return;
         }
@@ -106,13 +111,13 @@ impl Validator {
         }
         self.monitor.observe_chain(context, replica);
         self.monitor.request_heartbeats(context, replica);
-        self.pacemaker.advance(context, replica, fallback, &mut self.monitor, &self.voter);
+        self.pacemaker.poll_timeouts(context, replica, fallback, &mut self.monitor, &self.voter);
         match fallback.attempt() {
             Some(attempt) => {
                 let choice = fallback.find_choice(context, replica.tree());
                 vote_in_attempt(context, replica, &mut self.voter, attempt, choice)
             }
-            None => self.rounds.advance(context, replica, &mut self.voter),
+            None => self.rounds.poll_vote(context, replica, &mut self.voter),
         }
     }
 }

@@ -91,7 +91,7 @@ impl Pacemaker {
         }
     }
 
-    pub(super) fn advance(
+    pub(super) fn poll_timeouts(
         &mut self,
         context: &mut Context,
         replica: &Replica,

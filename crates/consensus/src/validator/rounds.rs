@@ -36,7 +36,7 @@ impl Rounds {
         self.refused_view = None;
     }
 
-    pub fn advance(&mut self, context: &mut Context, replica: &Replica, voter: &mut Voter) {
+    pub fn poll_vote(&mut self, context: &mut Context, replica: &Replica, voter: &mut Voter) {
         if let Some(proposal) = replica.get_proposal().filter(|proposal| proposal.is_ahead()) {
             self.ahead_view = Some(proposal.data().view);
         }

@@ -95,7 +95,7 @@ impl Voter {
 
     /// Raises the lock once `replica` has the statuses of a quorum. Returns whether it has them.
     pub fn recover_lock(&mut self, context: &mut Context, replica: &Replica) -> bool {
-        if !self.is_lock_recovered && replica.has_statuses() {
+        if !self.is_lock_recovered && replica.has_recovery_quorum() {
             self.safety_rules.raise_lock(context.chain, replica.certificates().high_qc());
             self.unstored_lock = self.locked_qc().map(QuorumCertificate::block);
             self.is_lock_recovered = true;

@@ -9,7 +9,7 @@ use hinterland_types::{NodeId, Role, Slot};
 use crate::acknowledgement::MAX_ACKNOWLEDGEMENT_DELAY;
 use crate::context::Context;
 use crate::store::{ChunkStore, Stream};
-use crate::{Acknowledgement, Lag, Position, StreamId};
+use crate::{Acknowledgement, Lag, StreamId, StreamOffset};
 
 /// The part of the window that the streams divide. It holds the largest batch of trades.
 pub(crate) const BASE_WINDOW_BYTES: usize = 128 * 1024;
@@ -31,12 +31,12 @@ struct Report {
     /// The greatest reported position whose digest is that of this node's copy.
     matched_count: u64,
     /// A later position, which this node may not have reached yet.
-    unmatched: Option<Position>,
+    unmatched: Option<StreamOffset>,
 }
 
 impl Report {
     fn match_position(&mut self, stream: &Stream) {
-        if let Some(Position { chunk_count, digest }) = self.unmatched
+        if let Some(StreamOffset { chunk_count, digest }) = self.unmatched
             && let Some(last) = stream.chunks.get(&chunk_count.wrapping_sub(1))
         {
             self.unmatched = None;

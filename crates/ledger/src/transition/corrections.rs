@@ -21,7 +21,7 @@ fn create_provisional_tombstone(delivery_start: QuarterHour) -> Tombstone {
 impl Transition<'_> {
     /// Returns whether terms that expire later, and so were signed later, have executed. A first
     /// `Replace` outranks every `Confirm`, whatever lifetimes the signer has chosen.
-    pub fn is_overtaken(&self, request: &Request) -> bool {
+    pub fn has_later_terms(&self, request: &Request) -> bool {
         let first_expiry = Some(request.batch.get_first_expiry());
         first_expiry < Some(self.corrections.get_history(request.identity).replacement_expiry)
             || (request.batch.intent().is_repetition()

@@ -127,9 +127,9 @@ impl Model {
             return Outcome::Suspended;
         }
         let is_held = pending.is_some_and(|pending| now >= get_gate_closure(&pending.trade));
-        let is_overtaken = self.corrections.get(&identity).is_some_and(|&c| expiry_slot < c)
+        let has_later_terms = self.corrections.get(&identity).is_some_and(|&c| expiry_slot < c)
             || (is_repetition && own.is_some() && expiry_slot < self.pending_expiries[&identity]);
-        if is_held || ((intent == Intent::Confirm || is_overtaken) && differs_from_own) {
+        if is_held || ((intent == Intent::Confirm || has_later_terms) && differs_from_own) {
             if own.is_none() && trade.has_party(submitter) {
                 self.refused.insert(identity, trade.clone());
             }

@@ -8,7 +8,7 @@ use hinterland_api_types::{ProblemKind, Unavailability};
 use hinterland_network::{Bytes, Lane};
 use hinterland_types::{Timestamp, encode};
 
-use super::survey::Survey;
+use super::cluster_health::ClusterHealth;
 
 /// The first byte of a heartbeat's frame. No variant of the protocol's messages has this index.
 const FRAME_TAG: u8 = u8::MAX;
@@ -32,10 +32,10 @@ pub(crate) struct Heartbeat {
     pub(super) sent_at_ms: i64,
     /// `sent_at_ms` of the recipient's latest heartbeat, plus the time since that one arrived.
     pub(super) echo_ms: Option<i64>,
-    /// The version of the recipient's survey that the sender holds.
-    pub(super) held_survey_version: Option<u64>,
-    /// An observer's survey and its version, unless the recipient holds it.
-    pub(super) survey: Option<(u64, Arc<Survey>)>,
+    /// The version of the recipient's `ClusterHealth` that the sender holds.
+    pub(super) held_cluster_health_version: Option<u64>,
+    /// An observer's `ClusterHealth` and its version, unless the recipient holds it.
+    pub(super) cluster_health: Option<(u64, Arc<ClusterHealth>)>,
 }
 
 impl Heartbeat {

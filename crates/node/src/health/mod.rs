@@ -1,17 +1,17 @@
 //! Finds out which nodes work and whose clock is wrong, beside the protocol.
 //!
 //! Leaders and producers connect to every node, so they are the *observers*. Each node sends each
-//! observer a heartbeat every second, and the reply carries that observer's survey of all nodes. A
-//! node diagnoses the network from the median of the surveys. See `journal/protocol/diagnosis.md`.
+//! observer a heartbeat every second, and the reply carries that observer's `ClusterHealth` of all nodes. A
+//! node diagnoses the network from the median of the `ClusterHealth` reports. See `journal/protocol/diagnosis.md`.
 
 mod clock;
+mod cluster_health;
 mod heartbeat;
 mod local;
 mod monitor;
 mod objects;
 mod peers;
 mod problems;
-mod survey;
 
 use hinterland_types::{NodeId, Role};
 

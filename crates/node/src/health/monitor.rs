@@ -14,11 +14,11 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::clock::{Offset, convert_timestamp, limit_milliseconds};
+use super::cluster_health::ClusterHealth;
 use super::heartbeat::{Heartbeat, SelfReport};
 use super::is_observer;
 use super::peers::{Peer, Session};
 use super::problems::Findings;
-use super::survey::Survey;
 use crate::handle::SharedHandle;
 use crate::outbound::MessageSender;
 use crate::signing_state::SigningState;
@@ -37,8 +37,8 @@ const MAX_TICK_GAP_MS: i64 = 1_250;
 const CORRECTION_TOLERANCE_MS: i64 = 20;
 /// The skew that is reported as a problem.
 const SKEW_TOLERANCE_MS: i64 = 100;
-/// A survey's offsets are rounded to this, so that noise does not make it be sent again.
-const SURVEY_RESOLUTION_MS: i64 = 50;
+/// A `ClusterHealth`'s offsets are rounded to this, so that noise does not make it be sent again.
+const CLUSTER_HEALTH_RESOLUTION_MS: i64 = 50;
 const CERTIFICATE_WARNING_PERIOD: Duration = Duration::from_secs(14 * 24 * 3_600);
 
 pub(crate) enum PeerEvent {
@@ -58,8 +58,8 @@ pub(crate) struct Monitor {
     origin: Instant,
     peers: BTreeMap<NodeId, Peer>,
     report: SelfReport,
-    /// The own survey and its version. Only an observer has one.
-    survey: Option<(u64, Arc<Survey>)>,
+    /// The own `ClusterHealth` and its version. Only an observer has one.
+    cluster_health: Option<(u64, Arc<ClusterHealth>)>,
     /// The greatest known final height, and since when it has been expected to rise.
     progress: (Height, i64),
     /// The node reports nothing before this time.
@@ -85,7 +85,7 @@ impl Monitor {
             origin: Instant::now(),
             peers: BTreeMap::new(),
             report: SelfReport { process_id: rand::random(), ..SelfReport::default() },
-            survey: None,
+            cluster_health: None,
             progress: (Height(0), 0),
             next_diagnosis_ms: STARTUP_DELAY_MS,
             diagnosed_at_ms: None,
@@ -142,7 +142,7 @@ impl Monitor {
                 false
             }
             PeerEvent::Heartbeat(mut heartbeat, _credit) => {
-                heartbeat.survey.take_if(|_| !is_observer(id));
+                heartbeat.cluster_health.take_if(|_| !is_observer(id));
                 peer.record_heartbeat(heartbeat, now_ms);
                 let is_due = |session: &&mut Session| {
                     // One further exchange gives the observer a round trip, and so a clock reading.
@@ -161,15 +161,19 @@ impl Monitor {
 
     fn send_heartbeat(&self, peer: NodeId) {
         let Some(session) = &self.peers[&peer].session else { return };
-        let is_new = |(version, _): &(u64, _)| Some(*version) != session.held_survey_version;
+        let is_new =
+            |(version, _): &(u64, _)| Some(*version) != session.held_cluster_health_version;
         let now_ms = self.read_monotonic_ms();
         let heartbeat = Heartbeat {
             report: self.report.clone(),
             system_time: Timestamp::now(),
             sent_at_ms: now_ms,
             echo_ms: session.echo_offset_ms.map(|offset_ms| now_ms + offset_ms),
-            held_survey_version: session.survey.as_ref().map(|(version, _)| *version),
-            survey: self.survey.clone().filter(is_new),
+            held_cluster_health_version: session
+                .cluster_health
+                .as_ref()
+                .map(|(version, _)| *version),
+            cluster_health: self.cluster_health.clone().filter(is_new),
         };
         self.sender.send_frame(&[peer], (Lane::Control, 0), heartbeat.encode_frame());
     }
@@ -275,16 +279,17 @@ impl Monitor {
         }
         self.diagnosed_at_ms = Some(now_ms);
         if is_observer(self.node) {
-            let survey = self.create_survey(now_ms, own_clock, median);
-            if self.survey.as_ref().is_none_or(|(_, previous)| **previous != survey) {
-                self.survey = Some((now_ms as u64, Arc::new(survey)));
+            let cluster_health = self.create_cluster_health(now_ms, own_clock, median);
+            if self.cluster_health.as_ref().is_none_or(|(_, previous)| **previous != cluster_health)
+            {
+                self.cluster_health = Some((now_ms as u64, Arc::new(cluster_health)));
             }
         }
-        let (survey, knows_validators) = self.combine_surveys(now_ms);
+        let (cluster_health, knows_validators) = self.combine_cluster_health(now_ms);
         let findings = Findings {
             chain: &self.chain,
             status: &status,
-            survey,
+            cluster_health,
             knows_validators,
             signing_state: self.handle.health.get_signing_state(),
             object_store_failure: self.handle.health.lock_objects().describe_failure(),
@@ -299,45 +304,56 @@ impl Monitor {
         self.handle.set_diagnosis(diagnosis);
     }
 
-    fn create_survey(&self, now_ms: i64, own_clock: Offset, median: Option<Offset>) -> Survey {
-        let mut survey = Survey::default();
+    fn create_cluster_health(
+        &self,
+        now_ms: i64,
+        own_clock: Offset,
+        median: Option<Offset>,
+    ) -> ClusterHealth {
+        let mut cluster_health = ClusterHealth::default();
         for (node, _) in self.chain.nodes().iter() {
             if self.peers.get(&node).is_some_and(|peer| peer.is_duplicated(now_ms)) {
-                survey.warnings.insert((ProblemKind::DuplicateKey, node));
+                cluster_health.warnings.insert((ProblemKind::DuplicateKey, node));
             }
             let (clock, report) = match self.get_live_session(node, now_ms) {
                 _ if node == self.node => (Some(own_clock), &self.report),
                 Ok((session, report)) => (session.clock, report),
                 Err(reason) => {
-                    survey.unavailable_nodes.insert(node, reason);
+                    cluster_health.unavailable_nodes.insert(node, reason);
                     continue;
                 }
             };
-            survey.unavailable_nodes.extend(report.unavailability.map(|reason| (node, reason)));
-            survey.warnings.extend(report.warnings.iter().map(|&kind| (kind, node)));
+            cluster_health
+                .unavailable_nodes
+                .extend(report.unavailability.map(|reason| (node, reason)));
+            cluster_health.warnings.extend(report.warnings.iter().map(|&kind| (kind, node)));
             let offset = clock.zip(median).map(|(clock, median)| clock.subtract(median));
             if let Some(skew_ms) = offset.and_then(|o| o.find_excess_ms(SKEW_TOLERANCE_MS)) {
-                let step_count =
-                    (skew_ms + SURVEY_RESOLUTION_MS / 2).div_euclid(SURVEY_RESOLUTION_MS);
-                survey.clock_offsets_ms.insert(node, step_count * SURVEY_RESOLUTION_MS);
+                let step_count = (skew_ms + CLUSTER_HEALTH_RESOLUTION_MS / 2)
+                    .div_euclid(CLUSTER_HEALTH_RESOLUTION_MS);
+                cluster_health
+                    .clock_offsets_ms
+                    .insert(node, step_count * CLUSTER_HEALTH_RESOLUTION_MS);
             }
         }
-        survey
+        cluster_health
     }
 
-    /// Returns the combined survey, and whether any observer has contributed to it.
-    fn combine_surveys(&self, now_ms: i64) -> (Survey, bool) {
+    /// Returns the combined `ClusterHealth`, and whether any observer has contributed to it.
+    fn combine_cluster_health(&self, now_ms: i64) -> (ClusterHealth, bool) {
         let sessions =
             self.iter_observers().filter_map(|id| self.get_live_session(id, now_ms).ok());
-        let surveys =
-            sessions.filter_map(|(session, _)| session.survey.as_ref()).chain(&self.survey);
-        let surveys: Vec<&Survey> = surveys.map(|(_, survey)| &**survey).collect();
-        let mut combined = Survey::combine(&surveys, &self.chain);
-        if surveys.is_empty() {
+        let observations = sessions
+            .filter_map(|(session, _)| session.cluster_health.as_ref())
+            .chain(&self.cluster_health);
+        let observations: Vec<&ClusterHealth> =
+            observations.map(|(_, cluster_health)| &**cluster_health).collect();
+        let mut combined = ClusterHealth::combine(&observations, &self.chain);
+        if observations.is_empty() {
             let find_failure = |id| Some((id, self.get_live_session(id, now_ms).err()?));
             combined.unavailable_nodes.extend(self.iter_observers().filter_map(find_failure));
         }
         combined.warnings.extend(self.report.warnings.iter().map(|&kind| (kind, self.node)));
-        (combined, !surveys.is_empty())
+        (combined, !observations.is_empty())
     }
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use hinterland_api_types::Unavailability;
 
 use super::clock::{Offset, convert_timestamp, limit_milliseconds};
+use super::cluster_health::ClusterHealth;
 use super::heartbeat::{Heartbeat, SelfReport};
-use super::survey::Survey;
 
 /// The number of a peer's latest processes that are recognised when they return.
 const MAX_PROCESS_COUNT: usize = 4;
@@ -30,9 +30,9 @@ pub(super) struct Session {
     pub report: Option<SelfReport>,
     /// How far the peer's system clock is ahead of the own monotonic clock.
     pub clock: Option<Offset>,
-    pub survey: Option<(u64, Arc<Survey>)>,
-    /// The version of the own survey that the peer holds.
-    pub held_survey_version: Option<u64>,
+    pub cluster_health: Option<(u64, Arc<ClusterHealth>)>,
+    /// The version of the own `ClusterHealth` that the peer holds.
+    pub held_cluster_health_version: Option<u64>,
     /// Added to the own monotonic clock, it gives `echo_ms` of the next heartbeat.
     pub echo_offset_ms: Option<i64>,
 }
@@ -48,8 +48,8 @@ impl Peer {
         });
         session.received_at_ms = now_ms;
         session.echo_offset_ms = Some(limit_milliseconds(heartbeat.sent_at_ms) - now_ms);
-        session.held_survey_version = heartbeat.held_survey_version;
-        session.survey = heartbeat.survey.or(session.survey.take());
+        session.held_cluster_health_version = heartbeat.held_cluster_health_version;
+        session.cluster_health = heartbeat.cluster_health.or(session.cluster_health.take());
         session.report = Some(heartbeat.report);
     }
 
@@ -95,8 +95,8 @@ mod tests {
             system_time: Timestamp(system_time_ms),
             sent_at_ms: echo_ms,
             echo_ms: Some(echo_ms),
-            held_survey_version: None,
-            survey: None,
+            held_cluster_health_version: None,
+            cluster_health: None,
         }
     }
 

@@ -7,7 +7,7 @@ use hinterland_api_types::Unavailability::Recovering;
 use hinterland_api_types::{Diagnosis, Problem, ProblemKind, UnavailableNode};
 use hinterland_types::{Chain, NodeId, NodeStatus, Release, Role, Timestamp};
 
-use super::survey::Survey;
+use super::cluster_health::ClusterHealth;
 use crate::signing_state::{SigningState, count_confirming_validators, describe_rollback};
 
 /// The number of nodes that a message names in one list. `Problem::nodes` has all.
@@ -33,8 +33,8 @@ const WARNINGS: [(ProblemKind, &str); 10] = [
 pub(super) struct Findings<'a> {
     pub chain: &'a Chain,
     pub status: &'a NodeStatus,
-    pub survey: Survey,
-    /// Whether `survey` covers the validators.
+    pub cluster_health: ClusterHealth,
+    /// Whether `cluster_health` covers the validators.
     pub knows_validators: bool,
     pub signing_state: SigningState,
     /// Why this node's own object store is unavailable, if it is.
@@ -73,7 +73,7 @@ impl Findings<'_> {
         if let Some(problem) = self.find_own_exclusion() {
             diagnosis.problems.push(problem);
         } else {
-            let nodes = self.survey.unavailable_nodes.iter();
+            let nodes = self.cluster_health.unavailable_nodes.iter();
             diagnosis.unavailable_nodes =
                 nodes.map(|(&node, &reason)| UnavailableNode { node, reason }).collect();
             diagnosis.available_validator_count =
@@ -127,7 +127,7 @@ impl Findings<'_> {
     }
 
     fn list_warned_nodes(&self, kind: ProblemKind) -> Vec<NodeId> {
-        let warnings = self.survey.warnings.iter().filter(|warning| warning.0 == kind);
+        let warnings = self.cluster_health.warnings.iter().filter(|warning| warning.0 == kind);
         warnings.map(|&(_, node)| node).collect()
     }
 
@@ -143,7 +143,12 @@ impl Findings<'_> {
     }
 
     fn list_unavailable(&self, role: Role) -> Vec<NodeId> {
-        self.survey.unavailable_nodes.keys().copied().filter(|node| node.role == role).collect()
+        self.cluster_health
+            .unavailable_nodes
+            .keys()
+            .copied()
+            .filter(|node| node.role == role)
+            .collect()
     }
 
     fn count_available(&self, role: Role) -> usize {
@@ -154,7 +159,10 @@ impl Findings<'_> {
     fn describe_unavailable(&self, nodes: &[NodeId]) -> String {
         let mut nodes_by_reason = BTreeMap::<_, Vec<_>>::new();
         for node in nodes {
-            nodes_by_reason.entry(self.survey.unavailable_nodes[node]).or_default().push(node);
+            nodes_by_reason
+                .entry(self.cluster_health.unavailable_nodes[node])
+                .or_default()
+                .push(node);
         }
         let groups = nodes_by_reason.iter().rev();
         let groups =
@@ -175,7 +183,7 @@ impl Findings<'_> {
             );
             problems.push(create_problem(ProblemKind::ChainStalled, true, vec![], message));
         }
-        let mut nodes = self.survey.unavailable_nodes.clone();
+        let mut nodes = self.cluster_health.unavailable_nodes.clone();
         for problem in problems.iter().filter(|problem| problem.kind != ProblemKind::ClockSkew) {
             problem.nodes.iter().for_each(|node| _ = nodes.remove(node));
         }
@@ -213,7 +221,8 @@ impl Findings<'_> {
         // Every node that starts without a quorum is recovering, which is no fault of its own.
         let has_quorum = self.count_available(Role::Validator) >= self.chain.quorum_threshold();
         let nodes = self.list_unavailable(Role::Producer);
-        let is_failed = |node| has_quorum || self.survey.unavailable_nodes[node] > Recovering;
+        let is_failed =
+            |node| has_quorum || self.cluster_health.unavailable_nodes[node] > Recovering;
         let has_failed = self.count_available(Role::Producer) == 0 && nodes.iter().all(is_failed);
         (has_failed && self.is_stalled()).then(|| {
             let message =
@@ -242,10 +251,11 @@ impl Findings<'_> {
     }
 
     fn check_skew(&self) -> Option<Problem> {
-        let offsets_ms = &self.survey.clock_offsets_ms;
+        let offsets_ms = &self.cluster_health.clock_offsets_ms;
         let nodes: Vec<_> = offsets_ms.keys().copied().collect();
         let is_lost_vote = |node: &&NodeId| {
-            node.role == Role::Validator && !self.survey.unavailable_nodes.contains_key(node)
+            node.role == Role::Validator
+                && !self.cluster_health.unavailable_nodes.contains_key(node)
         };
         let count = self.count_available(Role::Validator);
         let quorum = self.chain.quorum_threshold();

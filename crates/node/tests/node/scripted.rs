@@ -18,7 +18,7 @@ struct ScriptedProtocol {
 }
 
 impl Protocol for ScriptedProtocol {
-    fn has_statuses(&self) -> bool {
+    fn has_recovery_quorum(&self) -> bool {
         true
     }
 

@@ -6,7 +6,7 @@ use hinterland_history::BlockMap;
 use hinterland_types::Height;
 use rangemap::RangeSet;
 
-use super::record::Position;
+use super::record::LogOffset;
 use super::segment::Segment;
 
 const CHUNK_LENGTH: u64 = 512;
@@ -14,7 +14,7 @@ const CHUNK_LENGTH: u64 = 512;
 #[derive(Default)]
 pub struct Catalog {
     pub segments: BTreeMap<u32, Segment>,
-    pub evidence: Vec<Position>,
+    pub evidence: Vec<LogOffset>,
     /// Its stored heights are the union of the next two fields.
     pub blocks: BlockMap,
     /// The final heights that the segments hold.
@@ -24,15 +24,15 @@ pub struct Catalog {
     /// The greatest sequence of a segment in which a read has found damage, or 0.
     pub last_damaged_sequence: u32,
     /// The end of the durable records.
-    pub synced_end: Position,
+    pub synced_end: LogOffset,
     /// For each segment, the final heights whose block or finalization record is, or was, in it.
     pub segment_heights: BTreeMap<u32, RangeSet<u64>>,
     /// The finalization records, in arrays so that a height costs 8 bytes.
-    chunks: BTreeMap<u64, Box<[Position; CHUNK_LENGTH as usize]>>,
+    chunks: BTreeMap<u64, Box<[LogOffset; CHUNK_LENGTH as usize]>>,
 }
 
 impl Catalog {
-    pub fn find_finalization(&self, Height(height): Height) -> Option<Position> {
+    pub fn find_finalization(&self, Height(height): Height) -> Option<LogOffset> {
         let chunk = self.chunks.get(&(height / CHUNK_LENGTH))?;
         self.logged_heights.contains(&height).then(|| chunk[(height % CHUNK_LENGTH) as usize])
     }
@@ -41,13 +41,13 @@ impl Catalog {
     pub fn insert_finalization(
         &mut self,
         Height(height): Height,
-        position: Position,
-        block: Position,
+        position: LogOffset,
+        block: LogOffset,
     ) {
-        for Position { sequence, .. } in [position, block] {
+        for LogOffset { sequence, .. } in [position, block] {
             self.segment_heights.entry(sequence).or_default().insert(height..height + 1);
         }
-        let create_chunk = || Box::new([Position::default(); CHUNK_LENGTH as usize]);
+        let create_chunk = || Box::new([LogOffset::default(); CHUNK_LENGTH as usize]);
         let chunk = self.chunks.entry(height / CHUNK_LENGTH).or_insert_with(create_chunk);
         chunk[(height % CHUNK_LENGTH) as usize] = position;
         self.logged_heights.insert(height..height + 1);
@@ -55,7 +55,7 @@ impl Catalog {
     }
 
     /// Marks `height` missing, unless a repair has already replaced the record at `position`.
-    pub fn remove_finalization(&mut self, height: Height, position: Position) {
+    pub fn remove_finalization(&mut self, height: Height, position: LogOffset) {
         if self.find_finalization(height) == Some(position) {
             self.logged_heights.remove(height.0..height.next().0);
             self.update_stored_heights();

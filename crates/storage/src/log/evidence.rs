@@ -5,7 +5,7 @@ use borsh::BorshDeserialize;
 use hinterland_types::{Batch, Evidence, SignedHeader};
 
 use super::reader::StoreReader;
-use super::record::Position;
+use super::record::LogOffset;
 use crate::error::Result;
 
 /// The Borsh tag of [`Evidence::InvalidBlock`].
@@ -29,7 +29,7 @@ pub struct StoredInvalidBlock {
     /// Read without the record's checksum, so only its signature shows that it is intact.
     pub signed_header: Box<SignedHeader>,
     pub byte_count: usize,
-    position: Position,
+    position: LogOffset,
 }
 
 impl StoreReader {
@@ -40,14 +40,14 @@ impl StoreReader {
         summaries.filter_map(Result::transpose).collect()
     }
 
-    fn read_evidence_summary(&self, position: Position) -> Result<Option<EvidenceSummary>> {
+    fn read_evidence_summary(&self, position: LogOffset) -> Result<Option<EvidenceSummary>> {
         match self.find_invalid_block(position)? {
             Some(stored) => Ok(Some(EvidenceSummary::InvalidBlock(stored))),
             None => Ok(self.read_value(position)?.map(EvidenceSummary::Conflict)),
         }
     }
 
-    fn find_invalid_block(&self, position: Position) -> Result<Option<StoredInvalidBlock>> {
+    fn find_invalid_block(&self, position: LogOffset) -> Result<Option<StoredInvalidBlock>> {
         let segment = self.read_catalog().segments.get(&position.sequence).cloned();
         let Some(segment) = segment else { return Ok(None) };
         let prefix = segment.read_unverified(position.offset, PREFIX_LENGTH)?;
@@ -83,7 +83,7 @@ impl StoreReader {
     pub(super) fn admits_evidence(
         &self,
         evidence: &Evidence,
-        unsynced_positions: &[Position],
+        unsynced_positions: &[LogOffset],
     ) -> Result<bool> {
         let Evidence::InvalidBlock { block, .. } = evidence else { return Ok(true) };
         let positions = [&self.read_catalog().evidence, unsynced_positions].concat();

@@ -13,7 +13,7 @@ use hinterland_types::{
 use super::archived::decode_archived_block;
 use super::catalog::Catalog;
 use super::compression::{BlockEncoding, decode_block, decode_packed_block};
-use super::record::{Position, RecordKey};
+use super::record::{LogOffset, RecordKey};
 use super::segment::Segment;
 use crate::ObjectHistory;
 use crate::error::{Result, StorageError, ignore_corruption};
@@ -96,7 +96,8 @@ impl StoreReader {
     /// Reads the records of `height` like [`Self::read_finalized`], but checks only their checksums.
     /// A file that the node may not open, or that the file system refuses, counts as corrupt.
     pub(super) fn verify_height(&self, height: Height) -> Result<()> {
-        let read_key = |position: Position| match self.decode_record(position, |key, _| Some(key)) {
+        let read_key = |position: LogOffset| match self.decode_record(position, |key, _| Some(key))
+        {
             Err(StorageError::Io { path, cause, .. }) if !is_resource_exhaustion(&cause) => {
                 tracing::warn!(path = %path.display(), %cause, "unreadable log record");
                 self.record_damaged_sequence(position.sequence);
@@ -168,7 +169,7 @@ impl StoreReader {
     fn read_height<T>(
         &self,
         height: Height,
-        read_log: impl FnOnce(Position) -> Result<Option<T>>,
+        read_log: impl FnOnce(LogOffset) -> Result<Option<T>>,
         read_objects: impl FnOnce(&ObjectHistory) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         let logged = self.read_logged_height(height, read_log);
@@ -187,7 +188,7 @@ impl StoreReader {
     pub(super) fn read_logged_height<T>(
         &self,
         height: Height,
-        read: impl FnOnce(Position) -> Result<Option<T>>,
+        read: impl FnOnce(LogOffset) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         let Some(position) = self.read_catalog().find_finalization(height) else { return Ok(None) };
         let value = read(position)?;
@@ -199,13 +200,13 @@ impl StoreReader {
     }
 
     /// Returns `None` if the record at `position` is damaged.
-    pub(super) fn read_block(&self, position: Position) -> Result<Option<Arc<Block>>> {
+    pub(super) fn read_block(&self, position: LogOffset) -> Result<Option<Arc<Block>>> {
         Ok(self.decode_block_record(position, decode_block)?.map(Arc::new))
     }
 
     pub(super) fn decode_block_record<B>(
         &self,
-        position: Position,
+        position: LogOffset,
         decode: BlockDecoder<B>,
     ) -> Result<Option<B>> {
         self.decode_record(position, |key, payload| match key {
@@ -215,13 +216,13 @@ impl StoreReader {
     }
 
     /// Decodes the start of the payload at `position`. Returns `None` if the record is damaged.
-    pub(super) fn read_value<T: BorshDeserialize>(&self, position: Position) -> Result<Option<T>> {
+    pub(super) fn read_value<T: BorshDeserialize>(&self, position: LogOffset) -> Result<Option<T>> {
         Ok(self.read_record(position)?.map(|(_, value)| value))
     }
 
     fn read_record<T: BorshDeserialize>(
         &self,
-        position: Position,
+        position: LogOffset,
     ) -> Result<Option<(RecordKey, T)>> {
         self.decode_record(position, |key, mut payload| {
             Some((key, T::deserialize(&mut payload).ok()?))
@@ -230,7 +231,7 @@ impl StoreReader {
 
     pub(super) fn decode_record<T>(
         &self,
-        position: Position,
+        position: LogOffset,
         decode: impl FnOnce(RecordKey, &[u8]) -> Option<T>,
     ) -> Result<Option<T>> {
         let segment = self.read_catalog().segments.get(&position.sequence).cloned();

@@ -16,7 +16,7 @@ pub const MAX_PAYLOAD_LENGTH: usize = 1 << 30;
 #[derive(
     Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
-pub struct Position {
+pub struct LogOffset {
     pub sequence: u32,
     pub offset: u32,
 }
@@ -33,7 +33,7 @@ pub enum RecordKey {
     /// The proof and the results of the block record at `block`.
     Finalization {
         height: Height,
-        block: Position,
+        block: LogOffset,
     },
     Safety,
     Evidence,

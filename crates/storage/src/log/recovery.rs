@@ -10,7 +10,7 @@ use hinterland_types::{Block, BlockId, ChainId, Height, NodeId, SafetyRecord};
 
 use super::StoreReader;
 use super::catalog::Catalog;
-use super::record::{Entry, Position, RecordKey};
+use super::record::{Entry, LogOffset, RecordKey};
 use super::segment::{LogLocation, SEGMENT_HEADER_LENGTH, Segment, Summary};
 use crate::ObjectHistory;
 use crate::envelope::check_envelope_version;
@@ -36,7 +36,7 @@ pub struct StoreContents {
 pub struct RecoveredLog {
     pub reader: StoreReader,
     pub contents: StoreContents,
-    pub unfinalized_blocks: BTreeMap<(Height, BlockId), Position>,
+    pub unfinalized_blocks: BTreeMap<(Height, BlockId), LogOffset>,
     /// The segment to append to.
     pub segment: Segment,
     pub summary: Summary,
@@ -156,8 +156,8 @@ fn repair_tail(segment: &Segment, bytes: &[u8]) -> Result<Summary> {
 #[derive(Default)]
 struct Replay {
     catalog: Catalog,
-    safety_record: Option<Position>,
-    unfinalized_blocks: BTreeMap<Height, BTreeSet<Position>>,
+    safety_record: Option<LogOffset>,
+    unfinalized_blocks: BTreeMap<Height, BTreeSet<LogOffset>>,
 }
 
 impl Replay {
@@ -180,7 +180,7 @@ impl Replay {
         }
     }
 
-    fn apply_record(&mut self, key: RecordKey, position: Position) {
+    fn apply_record(&mut self, key: RecordKey, position: LogOffset) {
         match key {
             RecordKey::SyncMarker => {}
             RecordKey::Block { height, .. } => {

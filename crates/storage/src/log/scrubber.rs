@@ -8,7 +8,7 @@ use hinterland_types::{ArchivedHeights, Height};
 use rangemap::RangeSet;
 
 use super::StoreReader;
-use super::record::Position;
+use super::record::LogOffset;
 use crate::error::{Result, StorageError};
 use crate::files;
 
@@ -123,7 +123,7 @@ impl Scrubber {
     /// The metadata of that file cannot show a modification, because every append changes it.
     pub fn check_last_segment(&mut self) {
         let catalog = self.reader.read_catalog();
-        let Position { sequence, offset: synced_length } = catalog.synced_end;
+        let LogOffset { sequence, offset: synced_length } = catalog.synced_end;
         let Some(segment) = catalog.segments.get(&sequence).cloned() else { return };
         drop(catalog);
         // The reads of the suspects report the error.
@@ -173,7 +173,7 @@ impl Scrubber {
     /// Keeps a pass from filling the page cache, and makes the next one read the disk.
     fn evict_previous_segment(&mut self, height: Height) {
         let catalog = self.reader.read_catalog();
-        let Some(Position { sequence, .. }) = catalog.find_finalization(height) else { return };
+        let Some(LogOffset { sequence, .. }) = catalog.find_finalization(height) else { return };
         let previous = self.cached_sequence.replace(sequence).filter(|&other| other != sequence);
         let segment = previous.and_then(|previous| catalog.segments.get(&previous)).cloned();
         drop(catalog);

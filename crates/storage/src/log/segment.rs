@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{ChainId, Height, NodeId};
 
-use super::record::{Entry, HEADER_LENGTH, Position, RecordCodec, RecordHeader, RecordKey};
+use super::record::{Entry, HEADER_LENGTH, LogOffset, RecordCodec, RecordHeader, RecordKey};
 use crate::envelope::{decode_envelope, encode_envelope, read_envelope};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, SalvagedBytes};
@@ -98,8 +98,8 @@ impl Segment {
         self.codec.sequence
     }
 
-    pub fn get_position(&self, offset: u32) -> Position {
-        Position { sequence: self.sequence(), offset }
+    pub fn get_position(&self, offset: u32) -> LogOffset {
+        LogOffset { sequence: self.sequence(), offset }
     }
 
     /// Returns whether the header is intact, or an error if it shows that the segment is not ours.

@@ -18,7 +18,7 @@ use hinterland_types::{
 
 pub use self::removal::Eviction;
 use super::compression::{BlockEncoding, pack_block};
-use super::record::{Entry, Position, RecordKey};
+use super::record::{Entry, LogOffset, RecordKey};
 use super::recovery::{RecoveredLog, recover_log};
 use super::segment::{LogLocation, Segment, Summary};
 use super::{StoreContents, StoreReader};
@@ -41,10 +41,10 @@ pub struct Store {
     segment_length: u32,
     active: ActiveSegment,
     reader: StoreReader,
-    unfinalized_blocks: BTreeMap<(Height, BlockId), Position>,
+    unfinalized_blocks: BTreeMap<(Height, BlockId), LogOffset>,
     /// The positions of the finalization record and of its block record.
-    unsynced_finalizations: BTreeMap<Height, (Position, Position)>,
-    unsynced_evidence: Vec<Position>,
+    unsynced_finalizations: BTreeMap<Height, (LogOffset, LogOffset)>,
+    unsynced_evidence: Vec<LogOffset>,
     packed_draft: Option<PackedBlock>,
     safety_record: Option<SafetyRecord>,
     /// The sequence and the greatest height of the segment that pruning has last examined.
@@ -74,7 +74,7 @@ impl ActiveSegment {
         Ok(Self { file, segment, summary, evicted_length: 0, record: Vec::new() })
     }
 
-    fn write_record(&mut self, key: RecordKey, payload: &impl BorshSerialize) -> Result<Position> {
+    fn write_record(&mut self, key: RecordKey, payload: &impl BorshSerialize) -> Result<LogOffset> {
         let offset = self.summary.length;
         self.segment.codec.encode_record(&mut self.record, offset, key, payload)?;
         self.file.write_all(&self.record).context("write", &self.segment.path)?;
@@ -323,7 +323,7 @@ impl Store {
         self.unsynced_finalizations.contains_key(&height) || self.reader.has_height(height)
     }
 
-    fn store_block(&mut self, block: &Block) -> Result<Position> {
+    fn store_block(&mut self, block: &Block) -> Result<LogOffset> {
         self.seal_damaged_segment()?;
         let height = block.header().height;
         if let Some(&position) = self.unfinalized_blocks.get(&(height, block.id())) {
@@ -346,7 +346,11 @@ impl Store {
         Ok(position)
     }
 
-    fn append_record(&mut self, key: RecordKey, payload: &impl BorshSerialize) -> Result<Position> {
+    fn append_record(
+        &mut self,
+        key: RecordKey,
+        payload: &impl BorshSerialize,
+    ) -> Result<LogOffset> {
         self.seal_damaged_segment()?;
         // The limit is random, so validators roll over at different blocks and a quorum does not
         // wait for the additional fsyncs.

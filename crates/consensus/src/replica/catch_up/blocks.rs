@@ -9,7 +9,7 @@ use std::sync::Arc;
 use hinterland_types::{Height, NodeId};
 
 use super::downloader::{Demand, Downloader, Source};
-use super::{Position, SyncItem, SyncKind};
+use super::{ChainProgress, SyncItem, SyncKind};
 use crate::SyncedBlock;
 use crate::synced_block::take_answer;
 
@@ -96,7 +96,11 @@ impl BlockWindow {
     }
 
     /// Removes the published blocks, and the write sets whose blocks the node no longer holds.
-    pub fn remove_obsolete_blocks(&mut self, position: &Position, held_heights: &BTreeSet<Height>) {
+    pub fn remove_obsolete_blocks(
+        &mut self,
+        position: &ChainProgress,
+        held_heights: &BTreeSet<Height>,
+    ) {
         self.blocks.retain(|height, BufferedBlock { synced, .. }| {
             *height > position.published_height
                 && (synced.block.is_some() || held_heights.contains(height))
@@ -111,7 +115,7 @@ impl BlockWindow {
     /// a region ask for the same ranges. For `held_heights` they ask only for write sets.
     pub fn list_demands(
         &self,
-        position: &Position,
+        position: &ChainProgress,
         downloader: &Downloader,
         held_heights: &BTreeSet<Height>,
     ) -> Vec<Demand> {

@@ -49,7 +49,7 @@ const BYTES_PER_CONFIRMATION: u64 = 25;
 
 /// How far the node has followed the chain.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Position {
+pub(crate) struct ChainProgress {
     /// The greatest height that a certificate proves final.
     pub final_height: Height,
     pub finalized: BlockRef,
@@ -58,7 +58,7 @@ pub(crate) struct Position {
     pub published_height: Height,
 }
 
-impl Position {
+impl ChainProgress {
     fn estimate_block_bytes(&self) -> u64 {
         EMPTY_BLOCK_BYTES + BYTES_PER_CONFIRMATION * u64::from(self.finalized_block_size)
     }
@@ -101,7 +101,7 @@ impl CatchUp {
     pub fn handle_message(
         &mut self,
         context: &mut Context,
-        position: &Position,
+        position: &ChainProgress,
         directory: &Arc<Directory>,
         sender: NodeId,
         message: Message,
@@ -140,7 +140,7 @@ impl CatchUp {
     fn serve_blocks(
         &mut self,
         context: &mut Context,
-        position: &Position,
+        position: &ChainProgress,
         peer: NodeId,
         first_height: Height,
         max_count: u32,
@@ -169,7 +169,7 @@ impl CatchUp {
     pub fn handle_served(
         &mut self,
         context: &mut Context,
-        position: &Position,
+        position: &ChainProgress,
         peer: NodeId,
         byte_count: u64,
     ) {
@@ -238,10 +238,10 @@ impl CatchUp {
     pub fn advance_snapshot(
         &mut self,
         context: &mut Context,
-        position: &Position,
+        position: &ChainProgress,
         busy_height: Option<Height>,
     ) -> SnapshotState {
-        self.snapshot.advance(context, &mut self.downloader, position, busy_height)
+        self.snapshot.poll_download(context, &mut self.downloader, position, busy_height)
     }
 
     /// Returns the unverified block at `height`, and its sender.
@@ -265,7 +265,7 @@ impl CatchUp {
     pub fn reject_blocks(
         &mut self,
         context: &Context,
-        position: &Position,
+        position: &ChainProgress,
         sender: NodeId,
         error: &dyn Display,
     ) {
@@ -294,7 +294,7 @@ impl CatchUp {
     pub fn send_requests(
         &mut self,
         context: &mut Context,
-        position: &Position,
+        position: &ChainProgress,
         last_height: Option<Height>,
         held_heights: BTreeSet<Height>,
     ) {

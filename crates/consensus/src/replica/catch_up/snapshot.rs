@@ -14,7 +14,7 @@ use hinterland_ledger::ChunkId;
 use hinterland_types::{BlockRef, Height, NodeId, Role};
 
 use super::downloader::{Demand, Downloader, Source};
-use super::{Position, SyncItem};
+use super::{ChainProgress, SyncItem};
 use crate::context::Context;
 use crate::{
     Action, ImportResult, ImportTask, Instant, SYNC_RESPONSE_BYTES, SnapshotPart, SnapshotRequest,
@@ -70,7 +70,7 @@ struct Part {
 }
 
 impl Attempt {
-    fn new(position: &Position, threshold: u64, progress_at: Instant) -> Self {
+    fn new(position: &ChainProgress, threshold: u64, progress_at: Instant) -> Self {
         let min_height = Height(position.finalized.height.0 + threshold.div_ceil(2));
         let part = Part { request: SnapshotRequest::Manifest { min_height }, verifying: None };
         Self { manifest: None, parts: vec![part], has_false_state: false, progress_at }
@@ -218,11 +218,11 @@ impl SnapshotSync {
 
     /// Starts, restarts or ends the download. The installation waits for the executor's tasks if
     /// `busy_height` reaches the snapshot. The result of a task below it is discarded.
-    pub fn advance(
+    pub fn poll_download(
         &mut self,
         context: &mut Context,
         downloader: &mut Downloader,
-        position: &Position,
+        position: &ChainProgress,
         busy_height: Option<Height>,
     ) -> SnapshotState {
         let height = position.finalized.height;
