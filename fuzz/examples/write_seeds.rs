@@ -14,8 +14,8 @@ use hinterland_fuzz::{BLOCKS, FIXTURE, HEARTBEAT, iter_compact_results, iter_pro
 use hinterland_simulator::{Cluster, ClusterConfig, Partition};
 use hinterland_trust::{TrustState, TrustedBlock, encode_state};
 use hinterland_types::{
-    AdminAction, BlockRef, Epoch, NodeId, PackedBlock, QuorumCertificate, Role, SessionId,
-    Signature, Timestamp, View, encode,
+    AdminAction, BlockRef, Epoch, NodeId, PackedBlock, QuarterHour, QuorumCertificate, Role,
+    SessionId, Signature, Timestamp, Trade, View, encode,
 };
 
 fn write_seed(target: &str, name: &str, bytes: &[u8]) {
@@ -200,7 +200,8 @@ fn write_clearing_seeds() {
 
 /// A request to every route of the gateway, and the trade files that it also reads.
 fn write_gateway_seeds() {
-    let trade = FIXTURE.create_trade("new", 0, 1);
+    let delivery_start = QuarterHour(QuarterHour::containing(Timestamp::now()).0 + 96);
+    let trade = Trade { delivery_start, ..FIXTURE.create_trade("new", 0, 1) };
     let (json, start) = (serde_json::to_string(&trade).unwrap(), trade.delivery_start);
     let header =
         "trade_id,buyer,seller,zone,delivery_start,duration_min,quantity_mwh,price_per_mwh";

@@ -1,7 +1,10 @@
 //! The input is a method and a path, and after a line feed a body, which is CSV if it starts with a
-//! letter. A gateway in this process answers it, with one mock node as all of its endpoints.
+//! letter. A gateway in this process answers it, with a cluster of mock nodes behind it.
 #![no_main]
 
+#[expect(dead_code)]
+#[path = "../../crates/client/tests/cluster/harness.rs"]
+mod cluster;
 #[expect(dead_code)]
 #[path = "../../crates/api/tests/http/harness.rs"]
 mod harness;
@@ -13,34 +16,33 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::Request;
-use harness::{TestServer, create_config, send_request};
-use hinterland_client::ClientOptions;
+use cluster::{Cluster, resolve_trade};
+use harness::send_request;
 use hinterland_gateway::{GatewayOptions, Member, run_gateway};
 use hinterland_types::testing::parse_name;
+use tempfile::TempDir;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// The mock node executes no batch, so a request that waits for a result is abandoned after this.
+/// A request that waits for a result is abandoned after this.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(20);
 
 struct Gateway {
     address: SocketAddr,
     authorization: String,
-    _node: TestServer,
+    _directory: TempDir,
 }
 
 async fn start_gateway() -> Gateway {
     // Rust's own `main` ignores SIGPIPE, and libFuzzer's does not.
     drop(signal(SignalKind::pipe()).unwrap());
-    let config = create_config(|limits| limits.cpu_time_us.per_second = 1_000_000_000);
-    let mut node = TestServer::start_with(config).await;
-    node.confirm_trade("exchange", "settled");
-    node.confirm_trade("utility-000", "pending");
-    let (chain, name) = (node.fixture.chain.clone(), parse_name("utility-000"));
-    let endpoints = chain.nodes().iter().map(|(id, _)| (id, format!("http://{}", node.address)));
-    let client_options = ClientOptions { endpoints: endpoints.collect(), ..Default::default() };
-    let data_dir = node.directory.path().join("gateway");
+    let cluster = Cluster::start();
+    resolve_trade(&cluster.create_client("exchange"), cluster.create_trade("settled")).await;
+    let (chain, name) = (cluster.fixture.chain.clone(), parse_name("utility-000"));
+    let client_options = cluster.options.clone();
+    let directory = tempfile::tempdir().unwrap();
+    let data_dir = directory.path().join("gateway");
     let options = GatewayOptions {
         data_dir: data_dir.clone(),
         listen: "127.0.0.1:0".parse().unwrap(),
@@ -48,7 +50,7 @@ async fn start_gateway() -> Gateway {
         database: None,
         database_tls_roots: None,
     };
-    let member = Member { chain, name, key: node.fixture.member_keys[&name].clone() };
+    let member = Member { chain, name, key: cluster.fixture.member_keys[&name].clone() };
     let (sender, receiver) = tokio::sync::oneshot::channel();
     let report_address = |address| Ok(sender.send(address).unwrap());
     tokio::spawn(async {
@@ -56,7 +58,7 @@ async fn start_gateway() -> Gateway {
     });
     let address = receiver.await.unwrap();
     let token = std::fs::read_to_string(data_dir.join("token")).unwrap();
-    Gateway { address, authorization: format!("Bearer {}", token.trim()), _node: node }
+    Gateway { address, authorization: format!("Bearer {}", token.trim()), _directory: directory }
 }
 
 static GATEWAY: LazyLock<(Runtime, Gateway)> = LazyLock::new(|| {

@@ -93,7 +93,7 @@ pub fn create_valid_steps() -> Vec<Step> {
     let mut draft = Manifest { header: header.clone(), ranges: ranges.clone() };
     draft.header.header = draft.header.header.to_draft();
     let item = Item::Batches(get_key(block), vec![0, 1, 2]);
-    let positions = vec![(stream.id(), Position { chunk_count: 2, digest })];
+    let positions = vec![(stream.id(), StreamOffset { chunk_count: 2, digest })];
     let acknowledgement = Acknowledgement { positions, replay_capacity: 1_000 };
 
     let deliver = |message| Step::Deliver(PRODUCER, message);
