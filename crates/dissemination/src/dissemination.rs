@@ -307,7 +307,7 @@ impl Dissemination {
         let batches = run.as_ref().map_or(&[][..], |run| &run.batches);
         self.assembler.handle_chunk(context, store, id, batches);
         if let Some(run) = &run {
-            self.verifier.push_run(context, ChunkId { index: run.indexes.end - 1, ..id });
+            self.verifier.push_run(context, run);
         }
         let has_evicted = store.evict_chunks(context);
         if let Some(producer) = &mut self.producer {

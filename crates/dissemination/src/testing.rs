@@ -71,6 +71,8 @@ pub struct TestNode {
     /// The assembled blocks, which the node also serves.
     pub blocks: Vec<Arc<Block>>,
     pub drafts: Vec<Draft>,
+    /// The number of batches of each verification task.
+    pub verification_sizes: Vec<usize>,
     now: Instant,
 }
 
@@ -103,6 +105,7 @@ impl TestNode {
             sent_messages: Vec::new(),
             blocks: Vec::new(),
             drafts: Vec::new(),
+            verification_sizes: Vec::new(),
             now,
         };
         node.collect_outputs();
@@ -141,7 +144,11 @@ impl TestNode {
                 }
                 Output::Block { block, .. } => self.blocks.push(block),
                 Output::Draft(draft) => self.drafts.push(draft),
-                Output::Verify(task) => self.data_path.handle_verification(&task.run()),
+                Output::Verify(task) => {
+                    let report = task.run();
+                    self.verification_sizes.push(report.runs.iter().map(|run| run.1.len()).sum());
+                    self.data_path.handle_verification(&report);
+                }
             }
         }
         wake_at

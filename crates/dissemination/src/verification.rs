@@ -9,13 +9,16 @@ use hinterland_types::clock::Instant;
 use hinterland_types::{Batch, Chain, Directory, ProducerIndex, Role};
 
 use crate::context::{Context, Output};
-use crate::store::ChunkStore;
+use crate::store::{ChunkStore, Run};
 use crate::{ChunkId, Lag};
 
-/// A task takes no further run beyond this many batches, which is about 5 ms of work.
-const MAX_TASK_BATCHES: usize = 256;
-/// Batches wait this long for others, because verifying many at once halves the cost of each.
-const MAX_TASK_DELAY: Duration = Duration::from_millis(100);
+/// Work is counted in confirmations. A batch's signature takes as long as this many.
+const SIGNATURE_WORK: usize = 32;
+/// A task is due once it has this much work, and takes no further run. That is about 8 ms, or 750 signatures.
+const TASK_WORK: usize = 768 * SIGNATURE_WORK;
+/// The bounds on the wait of a smaller task. A signature costs 40% less among 500 than among 30.
+const MIN_TASK_DELAY: Duration = Duration::from_millis(12);
+const MAX_TASK_DELAY: Duration = Duration::from_millis(250);
 /// Older runs are left to the replay.
 const MAX_QUEUED_RUNS: usize = 4_096;
 /// How long a producer is suspect after an invalid batch in its stream. That is no proof of a fault,
@@ -56,10 +59,22 @@ impl VerificationTask {
     }
 }
 
+/// Returns half of the time until the next draft may arrive, which is at the start of a slot from a near
+/// producer, and `network_delay` later from a distant one.
+fn get_task_delay(context: &Context) -> Duration {
+    let time_to_slot = context.get_time_to_next_slot();
+    let time_to_distant_draft = (time_to_slot + context.get_network_delay())
+        .checked_sub(context.chain.parameters().block_interval());
+    (time_to_distant_draft.unwrap_or(time_to_slot).min(time_to_slot) / 2)
+        .clamp(MIN_TASK_DELAY, MAX_TASK_DELAY)
+}
+
 /// Runs one task at a time.
 #[derive(Default)]
 pub(crate) struct Verifier {
-    queue: VecDeque<ChunkId>,
+    /// The last chunk of each run, with its work.
+    queue: VecDeque<(ChunkId, usize)>,
+    queued_work: usize,
     /// When the next task starts, if one is queued and none is running.
     due_at: Instant,
     is_running: bool,
@@ -71,23 +86,32 @@ impl Verifier {
         self.suspicion_expiries.get(&producer).is_some_and(|&expiry| now < expiry)
     }
 
-    /// Queues the run that ends with the chunk `id`. Only a producer spends time on a suspect's
-    /// batches, because it has to tell which of them its block may include. A lagging node
-    /// verifies nothing, because it will apply the write sets.
-    pub fn push_run(&mut self, context: &Context, id: ChunkId) {
+    /// Only a producer spends time on a suspect's batches, because it has to tell which of them its
+    /// block may include. A lagging node verifies nothing, because it will apply the write sets.
+    pub fn push_run(&mut self, context: &Context, run: &Run) {
+        let id = ChunkId { stream: run.stream, index: run.indexes.end - 1 };
         let is_producer = context.node.role == Role::Producer;
         let is_lagging = context.lags.own_lag != Lag::None;
         if !is_producer && (is_lagging || self.is_suspect(context.now(), id.stream.producer)) {
             return;
         }
         if self.queue.is_empty() {
-            let delay = (context.get_time_to_next_slot() / 2).min(MAX_TASK_DELAY);
-            self.due_at = context.now() + if is_producer { Duration::ZERO } else { delay };
+            let delay = if is_producer { Duration::ZERO } else { get_task_delay(context) };
+            self.due_at = context.now() + delay;
         }
         if self.queue.len() == MAX_QUEUED_RUNS {
-            self.queue.pop_front();
+            self.pop_run();
         }
-        self.queue.push_back(id);
+        let work = run.batches.iter().map(|batch| SIGNATURE_WORK + batch.trade_count()).sum();
+        self.queue.push_back((id, work));
+        self.queued_work += work;
+        if self.queued_work >= TASK_WORK {
+            self.due_at = self.due_at.min(context.now());
+        }
+    }
+
+    fn pop_run(&mut self) -> Option<(ChunkId, usize)> {
+        self.queue.pop_front().inspect(|(_, work)| self.queued_work -= work)
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -99,12 +123,13 @@ impl Verifier {
             return;
         }
         let mut runs = Vec::new();
-        let mut batch_count = 0;
-        while batch_count < MAX_TASK_BATCHES
-            && let Some(id) = self.queue.pop_front()
+        let mut task_work = 0;
+        // A small rest joins this task.
+        while (task_work < TASK_WORK || self.queued_work < TASK_WORK / 2)
+            && let Some((id, work)) = self.pop_run()
         {
             if let Some(stored) = store.find_chunk(id) {
-                batch_count += stored.batches().len();
+                task_work += work;
                 runs.push((id, stored.batches().to_vec()));
             }
         }

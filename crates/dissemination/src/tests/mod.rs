@@ -5,6 +5,7 @@ mod drafts;
 mod manifests;
 mod requests;
 mod store;
+mod verification;
 
 use std::sync::{Arc, LazyLock};
 
