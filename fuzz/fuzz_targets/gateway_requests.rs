@@ -62,7 +62,7 @@ async fn start_gateway() -> Gateway {
 }
 
 static GATEWAY: LazyLock<(Runtime, Gateway)> = LazyLock::new(|| {
-    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let gateway = runtime.block_on(start_gateway());
     (runtime, gateway)
 });

@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use super::Environment;
 use super::cluster::Cluster;
 use super::filled::{SOURCE, link_state};
+use crate::process::run_command;
 use crate::resources::{read_cpu_time, read_memory_mib};
 
 const ARCHIVE: NodeId = NodeId::new(Role::Archive, 0);
@@ -217,7 +218,9 @@ fn measure_restore(cluster: &mut Cluster, validator_directory: Option<&Path>) ->
     }
 
     let step = ("restore", Instant::now());
-    let restore: Value = serde_json::from_str(&cluster.run_command("restore run")?)?;
+    let mut command = cluster.create_command("restore run --dir");
+    let restore: Value =
+        serde_json::from_str(&run_command(command.arg(&cluster.devnet_directory))?)?;
     let start_height = restore["start_block"]["height"].as_u64().context("no start_block")?;
     measure_phase(cluster, step, "certificate", || Ok(true))?;
     // A quorum, one producer and one leader, because each node needs the space of the whole state.
