@@ -50,6 +50,9 @@ The count is small, but a manifest of 760 bytes for 1,000 validators takes 61 ms
 Both relays forward, because a manifest has no later message that would reveal its loss. The header's signature does not cover the ranges, so the stream's key signs the whole. A relay could otherwise also
 repeat a manifest until the receiver's rate limit for that producer drops the next one, hence the sequence number.
 
+The first version accepted only rising numbers. One of 240 schedules with 25 validators then missed a slot: a producer sealed two slots 0.6 ms apart, the second manifest overtook the first on its way through
+other relays, and ten validators never voted. A validator now remembers the latest 64 numbers.
+
 ## Not relayed
 
 Votes, proposals and certificates are on the critical path of each round, and a quorum can need every honest validator, so a dropped copy would cost a timeout. Relaying the certificates would also save few packets: each

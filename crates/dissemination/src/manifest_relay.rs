@@ -40,6 +40,31 @@ pub struct SignedManifest {
     pub signature: Signature,
 }
 
+/// A set of sequence numbers that counts all but the latest 64 as members. Two manifests take different
+/// relays, so the later one can arrive first.
+#[derive(Default)]
+pub(crate) struct SequenceWindow {
+    greatest: u64,
+    /// Bit i is set if `greatest - i` is a member.
+    bits: u64,
+}
+
+impl SequenceWindow {
+    fn contains(&self, sequence: u64) -> bool {
+        self.greatest
+            .checked_sub(sequence)
+            .is_some_and(|age| age >= 64 || self.bits >> age & 1 == 1)
+    }
+
+    fn insert(&mut self, sequence: u64) {
+        let shift_bits = |bits: u64, distance: u64| bits.unbounded_shl(distance.min(64) as u32);
+        let greatest = self.greatest.max(sequence);
+        self.bits =
+            shift_bits(self.bits, greatest - self.greatest) | shift_bits(1, greatest - sequence);
+        self.greatest = greatest;
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ManifestRelay {
     limiter: RateLimiter<ProducerIndex>,
@@ -47,7 +72,7 @@ pub(crate) struct ManifestRelay {
 
 impl ManifestRelay {
     /// Forwards `signed` if it comes from its producer. Returns the message that it stands for, unless this
-    /// node has had that or a later one.
+    /// node has had it.
     pub fn handle_manifest(
         &mut self,
         context: &mut Context,
@@ -57,7 +82,7 @@ impl ManifestRelay {
     ) -> Result<Option<DataMessage>, DataError> {
         let ManifestStatement { stream: id, sequence, is_draft, ref manifest } = signed.statement;
         let Some(stream) = store.streams.get_mut(&id) else { return Ok(None) };
-        let is_new = sequence > stream.manifest_sequence;
+        let is_new = !stream.manifest_sequences.contains(sequence);
         // A faulty relay may have forwarded its copy to the other relay alone.
         let is_relay = sender == id.producer.into() && context.node.role == Role::Validator;
         if !is_new && !is_relay {
@@ -66,7 +91,7 @@ impl ManifestRelay {
         if !context.chain.verify(id.key, &signed.statement, signed.signature) {
             return Err(DataError::InvalidManifest { producer: id.producer });
         }
-        stream.manifest_sequence = stream.manifest_sequence.max(sequence);
+        stream.manifest_sequences.insert(sequence);
         let create_message = if is_draft { DataMessage::Draft } else { DataMessage::Manifest };
         let message = is_new.then(|| create_message(manifest.clone()));
         let byte_count = manifest.count_bytes();
@@ -80,5 +105,22 @@ impl ManifestRelay {
             context.send_message(members, DataMessage::SignedManifest(signed));
         }
         Ok(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overtaken_sequence_is_new_once_unless_it_is_64_behind() {
+        let mut window = SequenceWindow::default();
+        let sequences = [2, 1, 1, 2, 66, 3, 2, 3, u64::MAX, 67, u64::MAX - 63];
+        let new_sequences = sequences.into_iter().filter(|&sequence| {
+            let is_new = !window.contains(sequence);
+            window.insert(sequence);
+            is_new
+        });
+        assert_eq!(Vec::from_iter(new_sequences), [2, 1, 66, 3, u64::MAX, u64::MAX - 63]);
     }
 }

@@ -10,6 +10,7 @@ use hinterland_types::{Batch, Hash, ProducerIndex};
 
 use crate::chunk::decode_run;
 use crate::context::Context;
+use crate::manifest_relay::SequenceWindow;
 use crate::{Chunk, ChunkId, MAX_RUN_BYTES, StreamId, StreamOffset, StreamStatus};
 
 /// The current stream of a producer, and the one before its restart.
@@ -71,8 +72,8 @@ pub(crate) struct Stream {
     pub position: StreamOffset,
     /// The number of chunks that are known to exist.
     pub known_count: u64,
-    /// The greatest `sequence` of the stream's signed manifests.
-    pub manifest_sequence: u64,
+    /// The `sequence` of each signed manifest that has arrived.
+    pub manifest_sequences: SequenceWindow,
     active_at: Instant,
     memory_bytes: usize,
 }
