@@ -1,6 +1,7 @@
 # 1,000 validators in four regions
 
 The target is a p99 of 900 ms at 3,000 trades/s and 1.2 s at 30,000, and a gap of 2 s when a region is lost. **All three are missed or unproven.**
+A [later run](../measurements/thousand-validators-on-50-machines.md) has [two levels of relays](rows.md).
 
 Every run had four regions 80 ms apart, CUBIC, 0.1% loss, an MTU of 9,000, and one `bench` shard per region. Producers had eight cores and leaders four, on
 1 Gbit/s. The virtual machines had AMD EPYC cores and tunnels that use them. Each figure is one run of 12 to 28 s.
