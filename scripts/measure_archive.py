@@ -189,17 +189,17 @@ def measure_history(devnet: ArchivedDevnet) -> None:
     measure_start(devnet, "empty disk", height)
 
 
-def measure_restore(devnet: ArchivedDevnet, overflow_directory: Path | None) -> None:
+def measure_restore(devnet: ArchivedDevnet, validator_directory: Path | None) -> None:
     migrate_archives(devnet, [ARCHIVE])
     log_file = Path(devnet.read_nodes()[ARCHIVE]["log_file"])
     wait_until(lambda: "uploaded the first checkpoint" in log_file.read_text())
     devnet.run_command("down")
-    for index, name in enumerate(devnet.names):
+    for name in devnet.names:
         data_directory = devnet.get_data_directory(name)
         shutil.rmtree(data_directory)
-        if overflow_directory and index % 2 == 1:
-            (overflow_directory / name).mkdir(parents=True)
-            data_directory.symlink_to(overflow_directory / name)
+        if validator_directory and name.startswith("validator"):
+            (validator_directory / name).mkdir(parents=True)
+            data_directory.symlink_to(validator_directory / name)
         else:
             data_directory.mkdir()
 
@@ -223,7 +223,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--weed", type=Path, help="the output of scripts/install-seaweedfs")
     parser.add_argument("--store-directory", type=Path, help="is created; the default is DIRECTORY/stores")
-    parser.add_argument("--overflow-directory", type=Path, help="gets the data of every second restored node")
+    parser.add_argument("--validator-directory", type=Path, help="gets the data of the restored validators")
     arguments = parser.parse_args()
     devnet = ArchivedDevnet(arguments.executable, arguments.directory)
     store_directory = (arguments.store_directory or arguments.directory / "stores").resolve()
@@ -234,7 +234,7 @@ def main() -> None:
             if arguments.measurement == "history":
                 measure_history(devnet)
             else:
-                measure_restore(devnet, arguments.overflow_directory)
+                measure_restore(devnet, arguments.validator_directory)
         finally:
             print()
             devnet.run_command("down")

@@ -129,7 +129,9 @@ fn write_state(
             let group = Vec::from_iter(receiver.iter().take(GROUP_LENGTH)).into_par_iter();
             group.map(|item| (fixture.prove_finality(&item.block), item)).collect::<Vec<_>>()
         });
-        for (proof, Finalization { block, tree, view, entries, .. }) in groups.flatten() {
+        for (proof, Finalization { block, tree, view, entries, .. }) in
+            groups.take_while(|group| !group.is_empty()).flatten()
+        {
             let covered_height = writer.get_covered_height();
             writer.append_block(&view, &proof, &entries)?;
             let finalized = FinalizedBlock { block, results: tree.results().clone(), proof };
@@ -140,7 +142,7 @@ fn write_state(
                 return Ok(finalized);
             }
         }
-        unreachable!("execute_blocks ends only after the receiver")
+        anyhow::bail!("the execution has failed")
     })
 }
 
@@ -161,12 +163,16 @@ fn main() -> Result<()> {
     let block_count = args.trade_count.div_ceil(args.trades_per_block);
     let slot_count =
         block_count + 2 * u64::from(HistoryConfig::default().checkpoint_interval_blocks.get());
-    let age_ms = slot_count * Parameters::default().block_interval_ms;
+    let defaults = Parameters::default();
+    let base_block_size = defaults.base_block_size.max(2 * args.trades_per_block as u32);
+    let parameters = Parameters { base_block_size, ..defaults };
+    let age_ms = slot_count * parameters.block_interval_ms;
     let options = DevnetOptions {
         validator_count: 4,
         producer_count: 2,
         leader_count: 2,
         archive_count: args.archives,
+        parameters,
         genesis_age: Duration::from_millis(age_ms),
         ..DevnetOptions::default()
     };

@@ -249,6 +249,48 @@ fn upload_does_not_conceal_that_the_store_was_emptied_since_the_last_check() {
 }
 
 #[test]
+fn later_manifest_of_another_store_replaces_no_pack() {
+    let chain = create_chain(6, 1);
+    for (other_block_count, is_in_store) in [(0, false), (2, false), (6, false), (0, true)] {
+        let [data_directory, store_directory, other_store] = [(); 3].map(|()| create_directory());
+        Archive::open(&create_directory(), &store_directory).archive_blocks(&chain[..4], 2);
+        // Each start raises the sequence. The other store has other packs of the same blocks.
+        (0..2).for_each(|_| drop(Archive::open(&data_directory, &other_store)));
+        let mut archive = Archive::open(&data_directory, &other_store);
+        archive.archive_blocks(&chain[..other_block_count], 1);
+        archive.evict_segments(6);
+        drop(archive);
+        let manifests = list_files_recursively(&other_store.path().join("archive/manifests"));
+        for path in manifests.iter().filter(|_| is_in_store) {
+            let name = path.strip_prefix(other_store.path()).unwrap();
+            fs::copy(path, store_directory.path().join(name)).unwrap();
+        }
+        let mut archive = Archive::open(&data_directory, &store_directory);
+        assert_eq!(archive.get_stated_height(), 4);
+        (0..3).for_each(|_| archive.upload_blocks());
+        let empty_directory = create_directory();
+        let archive = Archive::open(&empty_directory, &store_directory);
+        assert_eq!(archive.list_unreadable_heights(&chain[..4]), [0; 0]);
+    }
+}
+
+#[test]
+fn earlier_manifest_with_more_blocks_is_never_deleted() {
+    let (chain, [store_directory, other_store]) =
+        (create_chain(4, 1), [(); 2].map(|()| create_directory()));
+    Archive::open(&create_directory(), &other_store).archive_blocks(&chain, 4);
+    let data_directory = create_directory();
+    drop(Archive::open(&data_directory, &store_directory));
+    let mut archive = Archive::open(&data_directory, &store_directory);
+    let path = list_files_recursively(&other_store.path().join("archive/manifests")).pop().unwrap();
+    let name = path.strip_prefix(other_store.path()).unwrap();
+    fs::copy(&path, store_directory.path().join(name)).unwrap();
+    archive.archive_blocks(&chain[..3], 1);
+    let kept = list_files_recursively(&store_directory.path().join("archive/abandoned"));
+    assert_eq!(Vec::from_iter(kept.iter().map(|path| path.file_name())), [path.file_name()]);
+}
+
+#[test]
 fn second_writer_stops_the_first_and_both_name_one_store() {
     let [first_directory, second_directory, store_directory] = [(); 3].map(|()| create_directory());
     let mut first = Archive::open(&first_directory, &store_directory);

@@ -46,6 +46,26 @@ impl Manifest {
         heights
     }
 
+    /// Adds the packs of `copy` at the heights that this manifest lacks, as damaged until they have been
+    /// read. It replaces no pack, because `copy` may be of another store, and adds none of another epoch,
+    /// because a restore may lie between the two.
+    pub fn add_unconfirmed_packs(&mut self, copy: &Self) {
+        self.sequence = self.sequence.max(copy.sequence);
+        let Some((copy_epoch, copy_block)) = copy.last_block else { return };
+        if self.last_block.is_some_and(|(epoch, _)| epoch != copy_epoch) {
+            return;
+        }
+        self.damaged.extend(self.packs.fill_gaps(&copy.packs));
+        if self.last_block.is_none_or(|(_, block)| block.height < copy_block.height) {
+            self.last_block = copy.last_block;
+        }
+    }
+
+    /// Keeps the manifest where no archive reads or deletes it.
+    pub fn set_aside(&self, client: &ObjectClient) -> Result<()> {
+        RootId::write_value(client, "abandoned", self.sequence, self).map(drop)
+    }
+
     pub fn compute_id(&self) -> RootId {
         RootId::compute(MANIFEST_DIRECTORY, self.sequence, &encode_envelope(self))
     }

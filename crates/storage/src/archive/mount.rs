@@ -9,7 +9,7 @@ use hinterland_types::{Chain, EpochProof, FinalityProof, Height};
 use super::ObjectHistory;
 use super::manifest::{MANIFEST_DIRECTORY, Manifest};
 use super::objects::{Objects, Source};
-use super::root::{RootId, read_latest_root};
+use super::root::RootId;
 use crate::abandoned::{find_kept_block, is_abandoned};
 use crate::error::{Result, StorageError};
 use crate::files;
@@ -47,7 +47,7 @@ fn select_manifest(
     copy: Option<&Manifest>,
 ) -> Result<Manifest> {
     let roots = RootId::list(client, MANIFEST_DIRECTORY)?;
-    let stored: Option<Manifest> = read_latest_root(client, &roots)?;
+    let stored = read_stored_manifest(client, &roots)?;
     let location = client.describe_location();
     let mut chain_ids = stored.iter().chain(copy).map(|manifest| manifest.chain_id);
     if let Some(actual) = chain_ids.find(|&chain_id| chain_id != chain.id()) {
@@ -66,13 +66,24 @@ fn select_manifest(
             location,
             "the object store lacks the latest manifest; checking its objects"
         );
-        let differences = copy.packs.list_differences(&manifest.packs);
-        let damaged = differences.union(&copy.damaged).chain(manifest.damaged).collect();
-        manifest = Manifest { damaged, epoch_proofs: manifest.epoch_proofs, ..copy.clone() };
+        manifest.add_unconfirmed_packs(copy);
     }
     let last_sequence = roots.last().map_or(0, |root| root.sequence);
     manifest.sequence = manifest.sequence.max(last_sequence).saturating_add(START_SEQUENCE_STEP);
     Ok(manifest)
+}
+
+/// Returns the latest intact manifest with a block, or else one without. An archive that has started
+/// before its objects were copied to the store has written an empty one.
+fn read_stored_manifest(client: &ObjectClient, roots: &[RootId]) -> Result<Option<Manifest>> {
+    let mut empty = None;
+    for root in roots.iter().rev() {
+        match root.read_value::<Manifest>(client)? {
+            Some(manifest) if manifest.last_block.is_some() => return Ok(Some(manifest)),
+            manifest => empty = empty.or(manifest),
+        }
+    }
+    Ok(empty)
 }
 
 impl ObjectHistory {
@@ -116,7 +127,7 @@ impl ObjectHistory {
         let kept_height = kept.header.as_ref().map_or(Height(0), |header| header.height);
         tracing::warn!(%kept_height, "setting aside the objects that a restore has abandoned");
         let manifest = self.manifest.get_mut();
-        RootId::write_value(&client, "abandoned", manifest.sequence, manifest)?;
+        manifest.set_aside(&client)?;
         manifest.packs.remove_heights(kept_height.next().0..u64::MAX);
         manifest.damaged.remove(kept_height.next().0..u64::MAX);
         manifest.last_block = kept.header.map(|header| (header.epoch, header.to_ref()));

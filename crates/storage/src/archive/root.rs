@@ -62,7 +62,7 @@ impl RootId {
 }
 
 /// Returns the latest of `roots` that is intact.
-pub fn read_latest_root<T: BorshDeserialize>(
+fn read_latest_root<T: BorshDeserialize>(
     client: &ObjectClient,
     roots: &[RootId],
 ) -> Result<Option<T>> {
@@ -103,9 +103,4 @@ impl RootSeries {
         self.ids.push(RootId::write_value(client, self.directory, self.next_sequence - 1, value)?);
         Ok(())
     }
-}
-
-/// Deletes all `roots` but the latest two.
-pub fn delete_old_roots(client: &ObjectClient, roots: &[RootId]) -> Result<()> {
-    roots.iter().rev().skip(2).try_for_each(|root| root.delete_object(client))
 }

@@ -95,12 +95,12 @@ impl HeightTree {
         self.0.iter().map(|(heights, _)| heights.clone()).collect()
     }
 
-    /// Returns the heights for which `other` lacks the same entry.
-    pub fn list_differences(&self, other: &Self) -> RangeSet<u64> {
-        let differs = |&(heights, node): &(&Range<u64>, &Node)| {
-            other.0.get_key_value(&heights.start) != Some((heights, node))
-        };
-        self.0.iter().filter(differs).map(|(heights, _)| heights.clone()).collect()
+    /// Adds the entries of `other` at the heights that this tree lacks, and returns those.
+    pub fn fill_gaps(&mut self, other: &Self) -> RangeSet<u64> {
+        let mut added = other.0.clone();
+        self.0.iter().for_each(|(heights, _)| added.remove(heights.clone()));
+        self.0.extend(added.clone());
+        Self(added).get_heights()
     }
 
     pub fn find_branch(&self, height: Height) -> Option<Branch> {

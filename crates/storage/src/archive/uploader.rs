@@ -11,9 +11,10 @@ use super::ObjectHistory;
 use super::manifest::{MANIFEST_DIRECTORY, Manifest};
 use super::objects::ContentId;
 use super::pack::PackBuilder;
-use super::root::{RootId, delete_old_roots};
+use super::root::RootId;
 use crate::StoreReader;
 use crate::error::{Result, StorageError};
+use crate::log::is_subset;
 
 /// The newest blocks are uploaded at this interval, and whenever a segment is sealed or an epoch starts.
 const TAIL_INTERVAL: Duration = Duration::from_secs(10);
@@ -86,13 +87,25 @@ impl BlockUploader {
             return self.write_manifest(manifest, 0..0).map(|()| ManifestState::Outdated);
         }
         self.checked = roots.last().expect("a manifest is listed").clone();
-        delete_old_roots(&client, &roots)?;
+        roots.iter().rev().skip(2).try_for_each(|root| self.delete_manifest(root))?;
         let manifest = self.history.manifest.read().clone();
         if manifest != self.stored {
             self.write_manifest(manifest, 0..0)?;
         }
         let store_id = Hash::of_bytes(&client.read_store_id()?).truncate() as u64;
         Ok(ManifestState::Current { store_id })
+    }
+
+    /// Sets aside a manifest of another process that has a block which the current one lacks.
+    fn delete_manifest(&self, root: &RootId) -> Result<()> {
+        let client = self.history.get_client();
+        if root.sequence < self.history.initial_manifest.sequence
+            && let Some(manifest) = root.read_value::<Manifest>(client)?
+            && !is_subset(&manifest.get_intact_heights(), &self.stored.get_intact_heights())
+        {
+            manifest.set_aside(client)?;
+        }
+        root.delete_object(client)
     }
 
     /// Uploads at most one pack of the oldest blocks that the objects lack, and one of the newest if that

@@ -11,6 +11,7 @@ mod scrubber;
 mod segment;
 mod writer;
 
+pub(crate) use catalog::is_subset;
 pub use evidence::{EvidenceSummary, StoredInvalidBlock};
 pub use reader::StoreReader;
 pub use recovery::{StoreContents, check_log_formats};
