@@ -3,6 +3,7 @@
 import asyncio
 import inspect
 from contextlib import aclosing
+from dataclasses import replace
 
 import pytest
 
@@ -62,6 +63,19 @@ def test_cancelled_wait_leaves_the_submission_and_the_client_usable(devnet):
             assert (await anext(changes)).status == "closed"
 
     asyncio.run(withdraw_after_timeout())
+
+
+def test_short_correction_does_not_pass_a_long_earlier_call(devnet):
+    trades = [create_trade(buyer="utility-004", seller="utility-005") for _ in range(10_000)]
+    correction = replace(trades[-1], price_per_mwh=trades[-1].price_per_mwh + 1)
+
+    async def submit_in_order():
+        async with create_async_client(devnet, "utility-004") as buyer:
+            await buyer.submit(trades[:1])
+            calls = [buyer.submit(trades, replace=True), buyer.submit([correction], replace=True)]
+            return [submission.get_resolutions()[-1].outcome for submission in await asyncio.gather(*calls)]
+
+    assert asyncio.run(submit_in_order()) == ["superseded", "pending"]
 
 
 def test_client_outlives_its_loop(devnet):

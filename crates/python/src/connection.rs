@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
+use futures_util::future::maybe_done;
 use hinterland_client::{OpenItemWatcher, flush_trust_files};
 use hinterland_types::{Intent, Trade};
 use pyo3::prelude::*;
@@ -31,6 +32,8 @@ pub struct Connection {
     handle: Handle,
     runtime: Mutex<Option<Runtime>>,
     session: Arc<Session>,
+    /// Makes the calls queue their trades in their order, so that none undoes a later correction.
+    queue_lock: Arc<tokio::sync::Mutex<()>>,
     process_id: u32,
 }
 
@@ -48,7 +51,13 @@ impl Connection {
             .enable_all()
             .build()?;
         let (handle, process_id) = (runtime.handle().clone(), std::process::id());
-        Ok(Self { handle, runtime: Some(runtime).into(), session, process_id })
+        Ok(Self {
+            handle,
+            runtime: Some(runtime).into(),
+            session,
+            queue_lock: Arc::default(),
+            process_id,
+        })
     }
 
     fn get_verified_height(&self) -> u64 {
@@ -86,8 +95,14 @@ impl Connection {
         let intent: Intent = serde_json::from_value(intent.into()).map_err(create_value_error)?;
         let (session, submission) = (self.session.clone(), submission.clone());
         let trades = unwrap_trades(trades);
+        // Tasks start in any order. The lock is fair, and the first poll enters its queue.
+        let mut queue_guard = Box::pin(maybe_done(self.queue_lock.clone().lock_owned()));
+        queue_guard.as_mut().now_or_never();
         Ok(self.spawn_task(task_id, async move {
+            session.connect_client().await?;
+            queue_guard.as_mut().await;
             submission.queue_trades(&session, trades, intent).await?;
+            drop(queue_guard);
             submission.wait_for_outcomes(&session, false, Duration::from_millis(timeout_ms)).await
         }))
     }
