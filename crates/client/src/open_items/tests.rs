@@ -126,8 +126,20 @@ async fn the_list_ends_while_a_counterparty_keeps_replacing() {
         let Some((_, query)) = path.split_once("cursor=") else { return Vec::new() };
         let mut ledger = ledger.lock().unwrap();
         let slot = ledger.get_view().block().slot.next();
-        let sign_batch =
-            |trades: &[Trade]| fixture.sign_batch(trades[0].seller, slot, trades.into());
+        let sign_batch = |trades: &[Trade]| {
+            let price_per_mwh = hinterland_types::Price(slot.0 as i64);
+            let trades =
+                Vec::from_iter(trades.iter().map(|trade| Trade { price_per_mwh, ..trade.clone() }));
+            let content = fixture.sign_batch(trades[0].seller, slot, trades).to_content();
+            let key = &fixture.member_keys[&content.signer];
+            let intent = hinterland_types::Intent::Replace;
+            std::sync::Arc::new(hinterland_types::Batch::sign_with_intent(
+                &fixture.chain,
+                key,
+                content,
+                intent,
+            ))
+        };
         let batches = Vec::from_iter(trades.chunks(1_000).map(sign_batch));
         finalize_results(
             &fixture,
