@@ -67,6 +67,7 @@ The miss at 40,000 trades/s is the validators' CPU. Ten take 2.9 cores with the 
 In that overload the validators ask for direct heartbeats and the producers for direct acknowledgements, so a producer sends 13,000 to 16,000 segments per second again.
 
 The run with 100 Mbit/s has no metrics. The mean fits the link, but `producer-1` also sends the one client's receipts, and all of its traffic comes in bursts. The limit also applied to what the producers received.
+The simulator has a p99 of 755 ms at half the scale: 400 validators, 20,000 trades/s and 50 Mbit/s.
 
 ## The leader's region is cut off for 9 s
 

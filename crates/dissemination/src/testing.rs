@@ -11,8 +11,8 @@ use hinterland_types::{
 
 use crate::chunk::ChunkWriter;
 use crate::{
-    Chunk, ChunkHeader, DataError, DataMessage, Dissemination, Output, Setup, SignedChunkHeader,
-    StreamId, StreamStatus, compute_payload_digest,
+    Chunk, ChunkHeader, DataError, DataMessage, Dissemination, ManifestStatement, Output, Setup,
+    SignedChunkHeader, SignedManifest, StreamId, StreamStatus, compute_payload_digest,
 };
 
 /// A clone continues the same stream in another version.
@@ -33,6 +33,11 @@ impl ScriptedStream {
 
     pub fn set_first_needed(&mut self, first_needed: u64) {
         self.writer.first_needed = first_needed;
+    }
+
+    pub fn sign_manifest(&self, chain: &Chain, statement: ManifestStatement) -> DataMessage {
+        let signature = chain.sign(&self.writer.key, &statement);
+        DataMessage::SignedManifest(SignedManifest { statement, signature }.into())
     }
 
     /// Returns the status that makes the stream known, and names every chunk so far.

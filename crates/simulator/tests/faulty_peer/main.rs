@@ -10,7 +10,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use hinterland_consensus::{ArchiveStatus, Decision, Fault, Message, TimeoutReason};
-use hinterland_dissemination::{DataMessage, Item, Manifest, PayloadIndex, StreamId};
+use hinterland_dissemination::{
+    Acknowledgement, DataMessage, Item, Manifest, PayloadIndex, StreamId,
+};
 use hinterland_simulator::{Cluster, ClusterConfig, Envelope, LinkQuality, Violation};
 use hinterland_types::*;
 use rand::SeedableRng;
@@ -28,6 +30,8 @@ const MAX_ADDED_BYTES: i64 = 256 * 1024;
 /// The nodes also hold a producer's blocks up to their quota, and its chunks of the last second.
 const MAX_ADDED_PRODUCER_BYTES: i64 = 640 * 1024;
 
+const FIRST_LARGE_SEED: u64 = 4;
+
 type CreateMessage = fn(&mut FaultyPeer, &Cluster) -> Option<Message>;
 
 /// What the honest nodes send only if a message of the peer has passed every check.
@@ -40,11 +44,19 @@ enum Reaction {
 }
 
 fn find_reaction(peer: NodeId, stream: StreamId, message: &Message) -> Option<Reaction> {
-    match message {
-        Message::Data(DataMessage::Acknowledgement(acknowledgement)) => (acknowledgement.positions)
-            .iter()
+    let find_acknowledged = |acknowledgement: &Acknowledgement| {
+        let mut positions = acknowledgement.positions.iter();
+        positions
             .any(|&(id, position)| id == stream && position.chunk_count > 0)
-            .then_some(Reaction::ChunkAcknowledged),
+            .then_some(Reaction::ChunkAcknowledged)
+    };
+    match message {
+        Message::Data(DataMessage::Acknowledgement(acknowledgement)) => {
+            find_acknowledged(acknowledgement)
+        }
+        Message::Data(DataMessage::TaggedAcknowledgement(tagged)) => {
+            find_acknowledged(&tagged.acknowledgement)
+        }
         Message::Data(DataMessage::Chunk(chunk, _)) => {
             (chunk.id().stream == stream).then_some(Reaction::ChunkForwarded)
         }
@@ -57,6 +69,23 @@ fn find_reaction(peer: NodeId, stream: StreamId, message: &Message) -> Option<Re
     }
 }
 
+fn create_scale(is_large: bool) -> TopologyScale {
+    let scale = TopologyScale::default();
+    if is_large { TopologyScale { min_large_count: 0, ..scale } } else { scale }
+}
+
+/// Records the messages of a healthy network. Some depend on `topology_scale`, or need a group of four validators.
+fn record_frames(frames: &Frames, topology_scale: TopologyScale) -> Result<(), Violation> {
+    let mut cluster =
+        Cluster::new(ClusterConfig { topology_scale, archive_count: 1, ..Default::default() });
+    let frames = frames.clone();
+    cluster.set_interceptor(move |envelope| {
+        frames.record_message(envelope.message);
+        Some(Duration::ZERO)
+    });
+    cluster.run_for_ms(1_500)
+}
+
 struct Attack {
     cluster: Cluster,
     peer: FaultyPeer,
@@ -65,10 +94,16 @@ struct Attack {
 }
 
 impl Attack {
-    /// Runs a cluster that recovers, syncs, equivocates and loads a snapshot.
+    /// Runs a cluster that recovers, syncs, equivocates and loads a snapshot. From `FIRST_LARGE_SEED`, it follows
+    /// the rules of a large network.
     fn start(seed: u64, node: NodeId) -> Result<Self, Violation> {
+        let frames = Frames::default();
+        for is_large in [false, true] {
+            record_frames(&frames, create_scale(is_large))?;
+        }
         let config = ClusterConfig {
             seed,
+            topology_scale: create_scale(seed >= FIRST_LARGE_SEED),
             archive_count: 1,
             region_count: 2,
             snapshot_threshold: Some(4),
@@ -77,7 +112,6 @@ impl Attack {
         };
         let equivocator = NodeId::new(Role::Producer, 2);
         let cluster = Cluster::new(config.with_fault([equivocator], Fault::Equivocate));
-        let frames = Frames::default();
         let peer = FaultyPeer::new(&cluster, node, seed, frames.clone());
         let mut attack = Self { cluster, peer, frames, reactions: Rc::default() };
         attack.set_stall(false);
@@ -110,6 +144,8 @@ impl Attack {
         let messages = [
             Message::Complaint,
             Message::Resume,
+            Message::HeartbeatRequest,
+            Message::Data(DataMessage::AcknowledgementRequest),
             Message::EpochRequest(Epoch(0)),
             Message::Block(block.clone()),
             Message::Lock(QuorumCertificate::for_genesis(self.cluster.chain()).into()),

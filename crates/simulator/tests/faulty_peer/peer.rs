@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
-use hinterland_consensus::{ArchiveStatus, EndorsedItem, Item, Message, Proposal, Timeout};
+use hinterland_consensus::{
+    ArchiveStatus, EndorsedItem, Item, Message, Proposal, SignedHeartbeat, Timeout,
+};
 use hinterland_dissemination::testing::ScriptedStream;
-use hinterland_dissemination::{Chunk, ChunkRange, DataMessage, Manifest, StreamStatus};
+use hinterland_dissemination::{
+    Chunk, ChunkRange, DataMessage, Manifest, ManifestStatement, StreamStatus,
+};
 use hinterland_simulator::Cluster;
 use hinterland_types::*;
 use rand::{RngExt, SeedableRng};
@@ -93,6 +97,15 @@ impl FaultyPeer {
                 let signed = SignedProposal::sign(chain, key, data);
                 Message::Proposal(Proposal { signed, ..Arc::unwrap_or_clone(proposal) }.into())
             }
+            Message::SignedHeartbeat { .. } if let Some(key) = &keys.leader_key => {
+                let Message::SignedHeartbeat { heartbeat, must_relay } = mutated else {
+                    return None;
+                };
+                let data = heartbeat.data;
+                (chain.get_leader(data.term) == self.node).then_some(())?;
+                let heartbeat = SignedHeartbeat { data, signature: chain.sign(key, &data) }.into();
+                Message::SignedHeartbeat { heartbeat, must_relay }
+            }
             Message::Block(block) if is_producer => {
                 let header = self.mutate_header(block.header());
                 Message::Block(self.sign_block(cluster, header, block.batches().to_vec()))
@@ -158,7 +171,21 @@ impl FaultyPeer {
                 }
                 DataMessage::Manifest(Manifest { header, ranges }.into())
             }
+            DataMessage::SignedManifest(signed) if is_producer => {
+                let ManifestStatement { sequence, is_draft, manifest, .. } =
+                    signed.statement.clone();
+                let mutated = DataMessage::Manifest(manifest);
+                let DataMessage::Manifest(manifest) =
+                    self.sign_data_message(cluster, original, mutated)?
+                else {
+                    return None;
+                };
+                let statement =
+                    ManifestStatement { stream: self.stream.id(), sequence, is_draft, manifest };
+                self.stream.sign_manifest(chain, statement)
+            }
             DataMessage::Chunk(..)
+            | DataMessage::SignedManifest(_)
             | DataMessage::Announcement(_)
             | DataMessage::PayloadIndex(_) => original,
             mutated => mutated,
