@@ -14,7 +14,7 @@ use hinterland_consensus::{
     Event, ExecutionReport, Executor, Fault, ImportOutput, ImportTask, Task, TaskOutput,
 };
 use hinterland_dissemination::VerificationTask;
-use hinterland_storage::{StorageError, lower_thread_priority, set_executor_priority};
+use hinterland_storage::{StorageError, lower_thread_priority};
 
 use crate::NodeError;
 use crate::checkpoints::DiskSnapshotStore;
@@ -71,7 +71,6 @@ impl Execution {
         mut snapshots: DiskSnapshotStore,
         stop: StopSignal,
     ) {
-        set_executor_priority();
         thread::scope(|scope| {
             let mut workers = Vec::new();
             let mut jobs = jobs.into_iter().take_while(|_| !stop.wait_timeout(Duration::ZERO));

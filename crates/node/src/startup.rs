@@ -139,8 +139,6 @@ impl<'a> Startup<'a> {
         let (_stop_on_drop, stop) = StopSignal::new();
         let (sender, receiver) = oneshot::channel();
         spawn_thread(scope, "restore", move || {
-            // The executor's pool inherits the priority of the first thread that uses it.
-            hinterland_storage::set_executor_priority();
             if let Some(result) = restore_ledger(config, &chain, keys, runtime, &stop).transpose() {
                 let _ = sender.send(result);
             }

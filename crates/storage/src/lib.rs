@@ -33,6 +33,6 @@ pub use log::{
     StoredInvalidBlock, check_log_formats,
 };
 pub use member_index::{MemberIndex, MemberPart};
-pub use priority::{lower_thread_priority, set_executor_priority};
+pub use priority::lower_thread_priority;
 pub use state::{CheckpointWriter, RestoredState, SnapshotReader, SnapshotWriter, StateDirectory};
 pub use watermark::{VoteMark, Watermark, WatermarkMarker, WatermarkOrigin};
