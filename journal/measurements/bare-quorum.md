@@ -92,3 +92,15 @@ After the kills the chain stalled for 10 s in one run and 16 s in another, which
 
 The trace itself costs too much at this rate, and the other differences are within the hosts' noise. So **sparing the slow relays has no measured gain in latency.** It lowered their egress from 28 to under 4 Mbit/s at 40,000 trades/s, and
 their copies were the latest ones, with a p90 of 105 to 220 ms against 85. It now applies only while few others are left out, because the remaining links were at 77 to 85 Mbit/s.
+
+### A lower priority for the executor
+
+The latest relays had no idle time, and their protocol thread took 200 to 500 ms to read a chunk while four threads executed and stored a block. With a niceness of 6 for those threads, the median protocol thread waited for a core
+for 0.25 to 0.30 s per second instead of 0.36 to 0.42. The table above shows no clear gain in latency. One idle 32-core machine ran 100 validators on `ordinary` with a niceness of 0 and 5, alternately:
+
+| p99 (ms) | 0 | 5 |
+|---|---|---|
+| 30,000 trades/s for 14 s | 839, 842, 861 | 832, 900, 843 |
+| 60,000 trades/s for 12 s | 5,480; 2% without a result; 5,714 | 5,784; 10% without a result; 5,964 |
+
+It was not kept. The commit is "Run the executor below the protocol thread's priority", and the next one removes it.
