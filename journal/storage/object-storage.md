@@ -25,6 +25,7 @@
 - A new data directory derived its links from the intact packs, so one damaged pack hid every block below it. It now derives them from all uploaded heights.
 - The manifest's sequence rose by 1 at a start. The previous writer, which writes every 10 s, would then have overtaken a new archive that was still downloading its checkpoint. A start skips 2²⁰ numbers.
 - A copy of the manifest with a higher sequence was taken as the newer truth. A tester (a model) pointed an archive at another archive's bucket, and ran `restore report` twice before the bucket was configured. Each time the copy, which was of another store, replaced the intact manifest, and the history was gone. Sequences of different stores cannot be compared. The store's manifest now always prevails, the copy only fills its gaps, and a manifest with a block that its successor lacks is kept.
+- `restore report` shared the start's fallback to the copy of the manifest. With the bucket down it reported a backup's height without a warning, and the plan abandoned blocks that were intact. The same tester found it. A report now needs the store's answer.
 - SeaweedFS accepts connections about 10 s before its first write succeeds, which looked like a hang of the client.
 
 **Cost.** With the default store, the last day of blocks and the journal are on the disk twice. A statement lags by up to 10 s. The statement after a start no longer follows a read of every block: old packs are read in a cycle, and once more just before the log drops its copy.

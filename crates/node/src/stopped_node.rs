@@ -57,6 +57,8 @@ impl StoppedNode {
         let known_chain = Arc::new(load_known_epochs(config, &genesis_chain)?);
         let objects = open_objects(config, &known_chain)?;
         if let Some(objects) = &objects {
+            // The report would omit the blocks that only the store has.
+            objects.check_synchronization()?;
             import_epochs(config, objects, &known_chain)?;
         }
         let stored_chain = load_epochs(&config.data_directory, &genesis_chain)?;
@@ -106,6 +108,20 @@ impl StoppedNode {
             })?;
         }
         Ok(report)
+    }
+
+    /// Returns a warning if the node is an archive whose store lacks blocks that it has uploaded.
+    pub fn describe_damaged_objects(&self) -> Option<String> {
+        let objects = self.restored.store.create_reader().get_objects()?.clone();
+        let (count, location) =
+            (objects.count_damaged_blocks(), objects.get_client().describe_location());
+        (count > 0).then(|| {
+            format!(
+                "the objects of {count} blocks of {} are absent or corrupt in {location}, so its report \
+                 may end too early; check that this is the right store, and that it is complete",
+                self.config.node
+            )
+        })
     }
 
     /// Returns the height of the last vote that the watermark records.

@@ -45,7 +45,7 @@ pub enum StorageError {
     #[error(transparent)]
     ObjectStore(#[from] RequestError),
     #[error(
-        "every manifest in the object store {location} is corrupt; restore the objects under \
+        "the object store {location} has objects but no intact manifest; restore the objects under \
          manifests/ from a backup, or set another history.object_store.prefix"
     )]
     NoIntactManifest { location: String },

@@ -357,4 +357,10 @@ fn store_without_an_intact_manifest_is_left_unchanged() {
         mount_objects(create_client(&store_directory), create_directory().path(), &FIXTURE.chain);
     assert!(matches!(result, Err(StorageError::NoIntactManifest { .. })));
     assert_eq!(list_manifests(), manifests);
+    manifests.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let result =
+        mount_objects(create_client(&store_directory), create_directory().path(), &FIXTURE.chain);
+    assert!(
+        matches!(result, Err(StorageError::NoIntactManifest { .. })) && list_manifests().is_empty()
+    );
 }

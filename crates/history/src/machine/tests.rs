@@ -264,6 +264,7 @@ fn run_round(node: &mut Node, (first, last): (u64, u64), last_absent: u64) -> u6
     archive.declare_lost(first, last, CHAIN[first as usize - 2].block.id());
     let heights = archive.blocks.get_archived_heights();
     for archive in FIXTURE.chain.iter_node_ids(Role::Archive) {
+        let heights = ArchivedHeights { store_id: archive.index.into(), ..heights };
         node.history.record_statement(archive, heights, node.now);
     }
     node.run_polls(1, |_| false).unwrap();
@@ -308,7 +309,9 @@ fn range_that_the_archives_have_recovered_is_pruned_although_a_later_one_is_lost
     for (second_archive, expected_height) in [(&incomplete, 20), (&complete, 90)] {
         for (index, blocks) in [(0, &complete), (1, second_archive)] {
             let archive = NodeId::new(Role::Archive, index);
-            node.history.record_statement(archive, blocks.get_archived_heights(), node.now);
+            let heights =
+                ArchivedHeights { store_id: index.into(), ..blocks.get_archived_heights() };
+            node.history.record_statement(archive, heights, node.now);
         }
         node.run_polls(1, |_| false).unwrap();
         assert_eq!(node.blocks.pruned_height, Height(expected_height));

@@ -191,7 +191,7 @@ pub fn download_checkpoint(
     let own_files = state.find_checkpoint_files(Height(0))?;
     let min_height = own_files.map_or(0, |files| files.header.height.0.saturating_add(max_lag)) + 1;
     let heights = min_height..=history.get_last_height().0;
-    if heights.is_empty() || !history.is_synchronized {
+    if heights.is_empty() || history.start_error.is_some() {
         return Ok(None);
     }
     let client = history.get_client();

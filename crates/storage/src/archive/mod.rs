@@ -24,7 +24,7 @@ mod uploader;
 
 use std::ops::Range;
 
-use hinterland_objects::{Bytes, ObjectClient};
+use hinterland_objects::{Bytes, ObjectClient, RequestError};
 use hinterland_types::Height;
 use parking_lot::RwLock;
 use rangemap::RangeSet;
@@ -46,8 +46,8 @@ pub struct ObjectHistory {
     manifest: RwLock<Manifest>,
     /// The durable manifest before the [`BlockUploader`] has started.
     initial_manifest: Manifest,
-    /// Whether the store has answered at the start. Otherwise `manifest` is the node's own copy.
-    is_synchronized: bool,
+    /// Why the start has used the node's own copy of the manifest, if it has.
+    start_error: Option<RequestError>,
 }
 
 impl ObjectHistory {

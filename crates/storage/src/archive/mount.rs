@@ -9,6 +9,7 @@ use hinterland_types::{Chain, EpochProof, FinalityProof, Height};
 use super::ObjectHistory;
 use super::manifest::{MANIFEST_DIRECTORY, Manifest};
 use super::objects::{Objects, Source};
+use super::pack::has_first_packs;
 use super::root::RootId;
 use crate::abandoned::{find_kept_block, is_abandoned};
 use crate::error::{Result, StorageError};
@@ -30,15 +31,15 @@ pub fn mount_objects(
     let stored = select_manifest(&client, chain, copy.as_ref()).and_then(|manifest| {
         manifest.write_object_and_copy(&client, data_directory).map(|()| manifest)
     });
-    let (manifest, is_synchronized) = match (stored, copy) {
-        (Err(error @ StorageError::ObjectStore(_)), Some(copy)) => {
+    let (manifest, start_error) = match (stored, copy) {
+        (Err(StorageError::ObjectStore(error)), Some(copy)) => {
             tracing::warn!(%error, "starting without the object store");
-            (copy, false)
+            (copy, Some(error))
         }
-        (stored, _) => (stored?, true),
+        (stored, _) => (stored?, None),
     };
     let (objects, initial_manifest) = (Objects::new(client), manifest.clone());
-    Ok(ObjectHistory { objects, manifest: manifest.into(), initial_manifest, is_synchronized })
+    Ok(ObjectHistory { objects, manifest: manifest.into(), initial_manifest, start_error })
 }
 
 fn select_manifest(
@@ -57,7 +58,9 @@ fn select_manifest(
             expected: chain.id(),
         });
     }
-    if stored.is_none() && copy.is_none() && !roots.is_empty() {
+    // A copy of a running archive's objects may have packs and no manifest.
+    let has_objects = || Ok::<_, StorageError>(!roots.is_empty() || has_first_packs(client)?);
+    if stored.is_none() && copy.is_none_or(|copy| copy.last_block.is_none()) && has_objects()? {
         return Err(StorageError::NoIntactManifest { location });
     }
     let mut manifest = stored.unwrap_or_else(|| Manifest::new(chain.id()));
@@ -87,6 +90,11 @@ fn read_stored_manifest(client: &ObjectClient, roots: &[RootId]) -> Result<Optio
 }
 
 impl ObjectHistory {
+    /// Fails if the store did not answer at the start, so that it may hold later blocks.
+    pub fn check_synchronization(&self) -> Result<()> {
+        self.start_error.clone().map_or(Ok(()), |error| Err(error.into()))
+    }
+
     /// Returns the epoch proofs up to the first damaged one, or none if `chain` has reached the epoch of the
     /// last block.
     pub fn read_unknown_epochs(&self, chain: &Chain) -> Result<Vec<Arc<EpochProof>>> {
@@ -112,9 +120,7 @@ impl ObjectHistory {
         let _directory_lock = files::lock_directory(data_directory)?;
         let client = self.get_client().clone();
         // An outdated copy of the manifest must not replace the store's.
-        if !self.is_synchronized {
-            client.check_availability()?;
-        }
+        self.check_synchronization()?;
         let read_next_proof = |base: Height| loop {
             let later = base.next().0..u64::MAX;
             let heights = self.get_heights();

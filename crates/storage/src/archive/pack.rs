@@ -4,12 +4,12 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_objects::Bytes;
+use hinterland_objects::{Bytes, ObjectClient};
 use hinterland_types::{Height, append_encoding, encode};
 
 use super::intersect_ranges;
 use super::objects::{ContentId, Objects, Source};
-use super::tree::Leaf;
+use super::tree::{Leaf, format_group_name};
 use crate::error::Result;
 
 const DIRECTORY: &str = "blocks";
@@ -34,6 +34,11 @@ struct Chunk {
     /// From the end of the head.
     offset: u64,
     content: ContentId,
+}
+
+/// Returns whether the store has a pack of the first heights.
+pub fn has_first_packs(client: &ObjectClient) -> Result<bool> {
+    Ok(!client.list_objects(&format_group_name(DIRECTORY, Height(1)))?.is_empty())
 }
 
 /// The head and each chunk are sequences of byte strings.

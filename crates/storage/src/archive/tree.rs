@@ -25,11 +25,16 @@ pub struct Leaf {
 }
 
 impl Leaf {
-    /// The middle segment bounds the size of a directory.
     pub fn format_name(&self, directory: &str) -> String {
         let (first, last) = (self.first.0, self.last.0);
-        format!("{directory}/{:07}/{first:012}-{last:012}-{}", first / 100_000, self.content.hash)
+        let group = format_group_name(directory, self.first);
+        format!("{group}/{first:012}-{last:012}-{}", self.content.hash)
     }
+}
+
+/// The groups bound the size of a directory.
+pub fn format_group_name(directory: &str, first: Height) -> String {
+    format!("{directory}/{:07}", first.0 / 100_000)
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

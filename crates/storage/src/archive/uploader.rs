@@ -46,7 +46,8 @@ pub struct BlockUploader {
 impl BlockUploader {
     /// `log` was opened with `history`.
     pub fn new(history: Arc<ObjectHistory>, log: StoreReader, data_directory: PathBuf) -> Self {
-        let (stored, is_synchronized) = (history.initial_manifest.clone(), history.is_synchronized);
+        let (stored, is_synchronized) =
+            (history.initial_manifest.clone(), history.start_error.is_none());
         let (unconfirmed, last_tail) = Default::default();
         let checked = stored.compute_id();
         Self {

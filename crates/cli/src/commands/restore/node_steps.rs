@@ -18,6 +18,7 @@ fn open_node(config: &NodeConfig) -> Result<StoppedNode> {
 pub fn create_reports(configs: &[NodeConfig]) -> Result<Vec<ReportFile>> {
     let create_report = |config| {
         let node = open_node(config)?;
+        node.describe_damaged_objects().iter().for_each(|warning| eprintln!("warning: {warning}"));
         Ok(ReportFile {
             format_version: FORMAT_VERSION,
             report: node.create_report()?,

@@ -271,3 +271,27 @@ fn archive_without_credentials_exits_before_any_request() {
     listener.set_nonblocking(true).unwrap();
     assert!(listener.accept().is_err());
 }
+
+#[test]
+fn report_fails_if_the_store_does_not_answer_and_warns_if_it_is_empty() {
+    let workspace = Workspace::with_devnet("--archives 1");
+    workspace.wait_until_archived("archive-0", 1);
+    workspace.run_command("devnet down --dir net", 0);
+    let report = "restore report --dir net --node archive-0 --output reports";
+    // This server closes every connection.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()));
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    let store = ObjectStoreConfig { endpoint, bucket: Some("a".into()), ..Default::default() };
+    workspace.set_object_store("archive-0", store);
+    let mut command = workspace.create_command(report);
+    let output =
+        command.envs([("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")]).output();
+    let output = output.unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && stderr.contains("cannot list manifests"), "{stderr}");
+
+    workspace.set_object_store("archive-0", create_store_directory(&workspace, 0));
+    let stderr = workspace.run_command(report, 0).stderr;
+    assert!(stderr.contains("are absent or corrupt in"), "{stderr}");
+}
