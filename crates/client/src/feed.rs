@@ -24,7 +24,8 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
 
 use self::frames::FrameStream;
-use self::nearest::{NearestNodes, RoundTrips};
+use self::nearest::NearestNodes;
+pub(crate) use self::nearest::RoundTrips;
 use crate::failover::{Answer, REQUEST_TIMEOUT};
 use crate::transport::{NodeError, Payload};
 use crate::{ChainReader, SubmitError};
