@@ -41,7 +41,8 @@ fn write_result_seeds() {
 /// Keeps one frame of each kind and length.
 fn write_message_seed(message: &Message) {
     let frame = encode(message);
-    write_seed("wire_decoder", &format!("message-{}-{}", frame[0], frame.len()), &frame);
+    let data_tag = if let Message::Data(_) = message { frame[1] } else { 0 };
+    write_seed("wire_decoder", &format!("message-{}-{data_tag}-{}", frame[0], frame.len()), &frame);
 }
 
 /// Runs a cluster with relays and an archive through equivocation, a timeout, a snapshot, an
