@@ -190,7 +190,7 @@ impl Node {
             if must_advance {
                 self.components.poll_components(&mut context);
             }
-            let data_deadline = context.data.advance();
+            let data_deadline = context.data.poll_timers();
             must_advance = self.components.handle_data_outputs(&mut context);
             match context.loopback.pop_front() {
                 // A leader would keep proposing to itself, because no proposal extends both branches.

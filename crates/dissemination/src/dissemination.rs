@@ -52,7 +52,7 @@ pub struct SlotStatus {
 }
 
 /// For each event, the caller calls [`Self::set_time`], then any other methods, then
-/// [`Self::advance`], and takes every output with [`Self::poll_output`].
+/// [`Self::poll_timers`], and takes every output with [`Self::poll_output`].
 pub struct Dissemination {
     context: Context,
     pub(crate) store: ChunkStore,
@@ -430,7 +430,7 @@ impl Dissemination {
     }
 
     /// Does whatever is due, and returns when to call it again at the latest.
-    pub fn advance(&mut self) -> Instant {
+    pub fn poll_timers(&mut self) -> Instant {
         let Self { context, store, .. } = self;
         let now = context.now();
         if let Some(producer) = &mut self.producer {

@@ -141,7 +141,7 @@ impl TestNode {
 
     /// Returns the data path's next deadline.
     fn collect_outputs(&mut self) -> Instant {
-        let wake_at = self.data_path.advance();
+        let wake_at = self.data_path.poll_timers();
         while let Some(output) = self.data_path.poll_output() {
             match output {
                 Output::Send { recipients, message } => {
