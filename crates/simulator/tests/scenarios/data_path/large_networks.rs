@@ -345,6 +345,30 @@ fn producers_that_take_450_ms_keep_their_slots_if_each_hop_takes_50_ms() -> Test
 }
 
 #[test]
+fn change_of_nodes_makes_a_network_large_and_small_again() -> TestResult {
+    let topology_scale = TopologyScale { group_size: 4, min_large_count: 9 };
+    let mut cluster =
+        start_cluster(ClusterConfig { topology_scale, spare_count: 1, ..create_config(8) })?;
+    let has_row = Rc::new(RefCell::new(false));
+    let shared_flag = has_row.clone();
+    cluster.set_interceptor(move |envelope| {
+        *shared_flag.borrow_mut() |=
+            matches!(envelope.message, Message::Data(DataMessage::Chunk(_, RelayDuty::Row(..))));
+        DELIVER
+    });
+    let spare = [validator(8)];
+    for (added, removed, is_large) in [(&spare[..], &[][..], true), (&[], &spare, false)] {
+        cluster.change_nodes(removed, added)?;
+        cluster.run_for_ms(3_000)?;
+        has_row.take();
+        cluster.run_for_ms(2_000)?;
+        assert_eq!(has_row.take(), is_large);
+    }
+    assert_eq!(cluster.count_decisions(HEARTBEAT_MISSING), 0);
+    cluster.run_until_converged()
+}
+
+#[test]
 fn loss_of_the_leaders_region_and_its_return_cause_no_gap_over_2_s() -> TestResult {
     let size = Size { validator_count: 48, region_count: 4 };
     let topology_scale = TopologyScale { group_size: 4, min_large_count: 0 };
