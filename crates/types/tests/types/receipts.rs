@@ -48,6 +48,38 @@ pub fn create_block_with(
     (fixture.sign_block(header, batches), tree)
 }
 
+/// A subtree has 1,024 leaves. Their boundaries fall into each kind of leaf.
+#[test]
+fn every_leaf_of_a_tree_with_many_subtrees_is_proven() {
+    let fixture = Fixture::new(&FixtureConfig { participant_count: 1_100, ..Default::default() });
+    let submitter = testing::get_utility_name(0);
+    let create_trades = |prefix: usize, count: usize| {
+        (0..count).map(|i| fixture.create_trade(&format!("{prefix}-{i}"), 0, 1)).collect::<Vec<_>>()
+    };
+    let create_stored = |prefix, count| {
+        let trades = create_trades(prefix, count).into_iter();
+        Vec::from_iter(trades.map(|trade| Confirmation { submitter, trade }))
+    };
+    let sign_batch =
+        |(number, count)| fixture.sign_batch(submitter, Slot(1), create_trades(number, count));
+    let batches =
+        Vec::from_iter([1_000, 1, 1_000, 700, 2, 1_000].into_iter().enumerate().map(sign_batch));
+    let outcomes = [Outcome::Settled, Outcome::Pending, Outcome::Mismatch].into_iter().cycle();
+    let mut results = fixture.create_results(outcomes.take(3_703).collect());
+    (results.expired, results.clearing.booked_trades) =
+        (create_stored(6, 1_000), create_stored(7, 600));
+    let results = Arc::new(results);
+    let tree = ResultTree::new(fixture.chain.genesis_directory(), &batches, results.clone());
+    let header =
+        create_block_with(&fixture, batches.clone(), results.outcomes.clone()).0.header().clone();
+    let header = BlockHeader { leaf_count: tree.leaf_count(), results_root: tree.root(), ..header };
+    let proof = fixture.prove_finality(&fixture.sign_block(header, batches.clone()));
+    let verified = tree.prove_participant(0, proof.clone()).verify(&fixture.chain).unwrap();
+    let proven = verified.results().iter().map(|result| (result.outcome, result.trade.clone()));
+    assert!(proven.eq(results.iter_results(&batches).map(|r| (r.outcome, r.trade.to_trade()))));
+    tree.prove_participant(1_050, proof).verify(&fixture.chain).unwrap();
+}
+
 #[test]
 fn receipt_binds_every_field_and_its_chain() {
     let fixture = Fixture::default();

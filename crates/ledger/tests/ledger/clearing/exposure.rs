@@ -34,6 +34,33 @@ fn participant_beyond_its_limit_can_lower_its_exposure() {
     assert_eq!(harness.get_headroom(1).headroom, Amount(-3_800 * UNIT));
 }
 
+/// The sum of utility 1's sales exceeds its limit from the third trade on, but its net position does not.
+#[test]
+fn trades_of_one_block_are_decided_by_the_exact_exposure() {
+    let mut harness = create_harness(1_000 * UNIT);
+    harness.apply_action(set_risk_price("zone-0", 10_000));
+    let cases = [
+        ("zone-0", (0, 1), 6_000, 0, Settled),
+        ("zone-0", (1, 0), 6_000, 0, Settled),
+        ("zone-0", (0, 1), 6_000, 0, Settled),
+        ("zone-0", (1, 0), 3_000, 0, Settled),
+        ("zone-1", (1, 2), 1_000, 70_001, CreditRejected),
+        ("zone-1", (1, 2), 1_000, 60_000, Settled),
+        ("zone-0", (0, 1), 1_000, 0, Settled),
+        ("zone-0", (0, 1), 1, 0, CreditRejected),
+    ];
+    let trades = Vec::from_iter(cases.iter().enumerate().map(|(index, case)| {
+        let &(zone, (buyer, seller), kwh, hundredths, _) = case;
+        let trade = harness.create_priced_trade(buyer, seller, kwh, hundredths);
+        Trade { trade_id: index.to_string().parse().unwrap(), zone: parse_name(zone), ..trade }
+    }));
+    let confirmations = Vec::from_iter(trades.iter().map(|trade| (AGENT, trade)));
+    let outcomes = harness.submit_confirmations(harness.get_next_slot(), &confirmations);
+    assert_eq!(outcomes, cases.map(|case| case.4));
+    let headroom = harness.get_headroom(1);
+    assert_eq!((headroom.short_exposure, headroom.headroom), (Amount(400 * UNIT), Amount(0)));
+}
+
 #[test]
 fn exposure_nets_only_within_a_zone_and_quarter_hour_and_ends_with_the_delivery() {
     let mut harness = create_harness(1_000_000 * UNIT);
