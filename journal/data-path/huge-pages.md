@@ -22,3 +22,20 @@ The earlier trials had the middle row's setting. It returns memory in units of 6
 Every process uses huge pages, returns memory only in units of 2 MiB, and keeps free memory for 10 s. A devnet of over 32 nodes and a measurement of over 200 validators turn huge pages off.
 
 Switching them on only under load was considered. The pages that a node has touched by then stay small, and those are its busiest.
+
+## Another allocator
+
+With 2,000 members, 8% of a validator's time is in mimalloc, nearly all of it a cache miss on the next block of a free list. jemalloc keeps bitmaps instead, so it was tried with `thp:always`.
+One validator had its own core on a busy machine, and the two builds alternated.
+
+| Case | mimalloc | jemalloc |
+|---|---|---|
+| One process replays 2,000 members' blocks, ns per trade | 6,275, 6,062 | 5,707, 5,350 |
+| A validator with 1,000 members at 20,000 trades/s, ns per trade in its protocol, verifier, executor and storage threads | 6,843, 5,636 | 5,740, 6,111 |
+| Its peak memory (MiB) | 255, 203 | 141, 181 |
+| A validator with 40 members at 100,000 trades/s, ns per trade in all threads | 2,266, 2,259 | 2,234, 2,306 |
+| Its peak memory (MiB) | 467, 409 | 230, 282 |
+| p99 (ms) | 643, 659 | 675, 699 |
+
+A whole node gains no CPU time, but needs a third less memory. mimalloc's excess is not due to huge pages, since it needed 411 MiB without them, and three of its options changed nothing.
+mimalloc stays. jemalloc locks its arenas, and the verifier and the index run at the lowest priority, so on a full core one of them could hold up the protocol thread. That may be the higher p99, and was not tested further.
