@@ -3,9 +3,9 @@
 ## Problem
 
 A seller receives cash at once and delivers later, so a member without credit could sell without bound. The check needs the member's net short energy per zone and quarter-hour, at a risk price. A member must be
-able to prove its headroom. The target was at most 10% more CPU time of a validator with a risk price in every zone. **It is missed: the rise is 11.5% to 13%.**
+able to prove its headroom. The target was at most 10% more CPU time of a validator with a risk price in every zone. The first design missed it, with 11.5% to 13%. [The second](#the-second-design) has 8.5% at 40,000 trades/s, and gains little at 3,000/s.
 
-## Design
+## The first design
 
 The book commits the exact `short_exposure`, so one leaf proves it. `ShortPositions` derives it from two hash maps that no digest covers and that a node rebuilds from the positions after a snapshot. A block copies
 only the small map. The check first tries an upper bound that needs no lookup, from a flat list of each member's collateral less its exposure. Without a risk price, a trade touches only that list.
@@ -43,7 +43,31 @@ The ledger's `replay` example isolates the cost, here in microseconds per replay
 The estimate before the measurement was 5%. The trie of the books was then taken for the cause, but the flat table gains little. The time goes to cache misses in the two maps, to their copies, and to a salt and
 a leaf per changed book.
 
-## Not tried
+## The second design
 
-- Dense pages per zone and hour, so that a trade of 60 minutes touches one cache line instead of four entries.
-- A running upper bound during the block, with the exact update in the parallel commit. That shortens the serial path, but may not save CPU time.
+A profile put the cost of large blocks in 4.2 lookups per trade, each with misses in two hash maps, on the thread of the rules.
+
+- During a block the rules keep only an upper bound per member: the risk price times what it has sold. A check that this bound cannot decide first applies that member's changes, so no outcome differs.
+- All other changes are applied after the confirmations, member by member, on any thread, with their memory loaded in advance.
+- Positions are in sorted pages of four hours, with one entry per zone and hour. A block copies the pages that it changes, and nothing is merged.
+
+A throwaway program replayed the same blocks with both designs, which gave the same `state_root`. The figures are the median ns per trade of three alternating runs, with 2,000 members, on one core of a busy AMD EPYC (Zen 3).
+The second build also has the [other changes to execution](../measurements/cpu-per-trade.md).
+
+| Trades per block | Design | Without risk prices | With them | Difference of the medians |
+|---|---|---|---|---|
+| 20,000 | First | 1,301, 1,408, 1,435 | 2,054, 2,056, 2,058 | 648 |
+| 20,000 | Second | 1,173, 1,229, 1,250 | 2,356, 1,636, 1,631 | 407 |
+| 1,500 | First | 4,127, 4,063, 4,582 | 5,768, 5,335, 5,865 | 1,641 |
+| 1,500 | Second | 3,877, 3,937, 3,905 | 5,292, 5,136, 5,362 | 1,387 |
+
+Small blocks gain 0.25 µs in the replay, and lose about 0.15 of it in freeing the old pages. Their cost is per member: a copy of the book and of a page, a salt and a leaf.
+
+A whole validator was measured as above, with what is now `hinterland-scenarios measure-devnet clearing`.
+
+| Trades per second | Machine | `plain` (ms/s) | `risk` (ms/s) | Rise |
+|---|---|---|---|---|
+| 40,000 | Idle. The two modes ran at once, on 16 vCPU each | 281 | 305 | 8.5%, from one pair |
+| 3,000 | Four cores of a busy one | 117, 96, 116 | 125, 127, 107 | Within the noise. Expect about the earlier 13% |
+
+One mutable table per member, shared by all versions of the state and tagged with its version, would avoid the copies. It was not built, because every fork would have to undo or rebuild it.

@@ -32,7 +32,8 @@ The machine had 32 vCPU and ran only these six cases, at the same time. The CPU 
 
 The estimate for 20,000 trades on two cores was 0.7 µs, and one run gained nothing. Two vCPUs may be threads of one core, which was not checked.
 
-By the times of the stages, the rules and then the result tree are the critical path on four cores. The result tree could be split by subtree, which was not built.
+By the times of the stages, the rules and then the result tree are the critical path on four cores. The result tree is now hashed in subtrees of 1,024 leaves on any thread, with the same root.
+That step was not timed alone on quiet cores. Four-core validators [use 1.7 cores at 600,000 trades/s](../measurements/cpu-per-trade.md#four-cores), and a block is final 0.2 to 0.3 s after its seal.
 
 ## One core
 

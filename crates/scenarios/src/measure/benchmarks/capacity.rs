@@ -110,8 +110,11 @@ fn list_one_core_benchmarks(base: &Benchmark) -> Vec<Benchmark> {
     ]
 }
 
+/// Every node replays every block, so it has few other nodes, which 16 further cores can carry.
 fn create_four_core_benchmark(base: &Benchmark) -> Benchmark {
     let mut base = base.clone().with_pinned_validators(4);
+    let devnet = &mut base.options.devnet;
+    (devnet.producer_count, devnet.leader_count, devnet.archive_count) = (3, 1, 0);
     base.options.parameters.push("max_block_size=1000000".into());
     base.with_load(FOUR_CORE_RATE, ONE_CORE_DURATION_S, WARM_UP_S).create_variant(
         "four-cores",
