@@ -80,8 +80,17 @@ fn every_health_check_fails_until_a_block_that_all_nodes_lack_is_restored() {
 #[test]
 fn archives_that_apply_their_logs_again_repair_each_others_gaps() {
     let (workspace, receipt) = start_devnet("--archives 2");
-    workspace.wait_for_deletions(20);
-    workspace.wait_for_eviction("archive-1");
+    // Only the objects then hold the blocks of the first five packs.
+    wait_for_value("five packs", || {
+        (workspace.list_packs("net/data/archive-1").len() >= 5).then_some(())
+    });
+    let height = workspace.get_status("archive-1").unwrap().finalized_height;
+    for name in workspace.list_node_names() {
+        match name.starts_with("archive") {
+            true => workspace.wait_for_eviction(&name),
+            false => workspace.wait_until_pruned(&name, &serde_json::json!({ "height": height })),
+        }
+    }
     workspace.restart_network(|| {
         for (archive, pack_index) in [("archive-0", 0), ("archive-1", 4)] {
             workspace.remove_checkpoints(archive);
