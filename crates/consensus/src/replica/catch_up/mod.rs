@@ -36,7 +36,7 @@ pub(super) use self::downloader::sample_peers;
 pub use self::message::{SyncItem, SyncKind, SyncProgress, SyncStatus};
 use self::priority::ApplyPriority;
 use self::repair::Repair;
-use self::server::Server;
+use self::server::{RESTORE_BYTES_PER_S, Server, is_restore_source};
 pub(super) use self::snapshot::SnapshotState;
 use self::snapshot::SnapshotSync;
 use crate::context::Context;
@@ -174,8 +174,11 @@ impl CatchUp {
         byte_count: u64,
     ) {
         let interval_ms = context.chain.parameters().block_interval_ms;
-        let chain_bytes_per_s = position.estimate_block_bytes() * 1_000 / interval_ms;
-        self.server.record_answer(context, peer, byte_count, chain_bytes_per_s);
+        let bytes_per_s = match is_restore_source(context, position.finalized) {
+            true => RESTORE_BYTES_PER_S,
+            false => position.estimate_block_bytes() * 1_000 / interval_ms,
+        };
+        self.server.record_answer(context, peer, byte_count, bytes_per_s);
     }
 
     fn handle_blocks(

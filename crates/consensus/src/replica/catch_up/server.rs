@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hinterland_types::NodeId;
+use hinterland_types::{BlockRef, NodeId, Role};
 
 use super::{SyncItem, SyncProgress};
 use crate::context::Context;
@@ -11,6 +11,8 @@ use crate::{Instant, Message};
 
 /// What a 100 Mbit/s link has left beside the streams at 30,000 trades/s.
 const MIN_BYTES_PER_S: u64 = 8_000_000;
+/// More than two concurrent reads supply, so the link or the processor is the limit.
+pub const RESTORE_BYTES_PER_S: u64 = 2_000_000_000;
 const MAX_CONCURRENT_READS: usize = 2;
 /// A read that the driver has not reported by then counts as dropped.
 pub const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -21,6 +23,13 @@ const MAX_BURST: Duration = Duration::from_millis(100);
 const MAX_BURST_FOR_NEW_PEER: Duration = Duration::from_millis(650);
 /// How long a peer counts as recent after an answer.
 const RECENT_PEER_TIME: Duration = Duration::from_secs(5);
+
+/// Returns whether the node is an archive whose chain has not resumed after a restore. It may then be the
+/// only source of the state, and it has neither votes nor streams to protect.
+pub fn is_restore_source(context: &Context, final_block: BlockRef) -> bool {
+    let restore = context.chain.iter_restores().next_back();
+    context.node.role == Role::Archive && restore.is_some_and(|r| r.start_block == final_block)
+}
 
 #[derive(Default)]
 pub struct Server {
@@ -50,16 +59,16 @@ impl Server {
         is_admitted
     }
 
-    /// Charges an answer. The budget is at least `chain_bytes_per_s`, the chain's own growth.
+    /// Charges an answer. The budget is at least `bytes_per_s`, which is usually the chain's own growth.
     pub fn record_answer(
         &mut self,
         context: &mut Context,
         peer: NodeId,
         byte_count: u64,
-        chain_bytes_per_s: u64,
+        bytes_per_s: u64,
     ) {
         let now = context.now.monotonic;
-        let cost_us = byte_count * 1_000_000 / chain_bytes_per_s.max(MIN_BYTES_PER_S);
+        let cost_us = byte_count * 1_000_000 / bytes_per_s.max(MIN_BYTES_PER_S);
         self.idle_at = self.idle_at.max(now) + Duration::from_micros(cost_us);
         self.answer_times.insert(peer, now);
         if let Some((item, _)) = self.reads.remove(&peer) {
