@@ -1,5 +1,7 @@
 //! The budget for serving peers that catch up.
 
+use hinterland_types::testing::{Fixture, FixtureConfig};
+
 use super::harness::*;
 
 const ANSWER_BYTES: u64 = 4_000_000;
@@ -31,4 +33,18 @@ fn peers_that_request_continuously_get_8_mb_per_s_and_do_not_exclude_another() {
     }
     assert!((80_000_000..=84_000_000).contains(&(answer_count * ANSWER_BYTES)), "{answer_count}");
     assert!(request_snapshot(&mut validator, NodeId::new(Role::Validator, 1)));
+}
+
+#[test]
+fn only_an_archive_at_the_start_block_of_a_restore_exceeds_the_budget() {
+    let archive = NodeId::new(Role::Archive, 0);
+    let fixture = Fixture::new(&FixtureConfig { archive_count: 1, ..Default::default() });
+    let restored = fixture.restore(fixture.chain.genesis_block(), Epoch(100));
+    for (fixture, id, expected) in
+        [(&restored, archive, true), (&fixture, archive, false), (&restored, VALIDATOR, false)]
+    {
+        let mut node = TestNode::start(PRODUCER, |setup| *setup = create_setup(fixture, id));
+        let is_unlimited = (0..10).all(|_| request_snapshot(&mut node, LEADER));
+        assert_eq!(is_unlimited, expected, "{id}");
+    }
 }
