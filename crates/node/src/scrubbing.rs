@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hinterland_consensus::Event;
-use hinterland_storage::{ObjectHistory, Scrubber};
+use hinterland_storage::{Scrubber, StoreReader};
 use hinterland_types::ArchivedHeights;
 
 use crate::execution::StopSignal;
@@ -24,8 +24,8 @@ const NON_ARCHIVE_READ_TIME: Duration = Duration::from_millis(40);
 
 pub(crate) struct ScrubThread {
     pub scrubber: Scrubber,
-    /// Only an archive has them.
-    pub objects: Option<Arc<ObjectHistory>>,
+    pub log: StoreReader,
+    pub is_archive: bool,
     pub health: Arc<LocalHealth>,
     pub inbox: Inbox,
     pub metrics: Arc<Metrics>,
@@ -43,13 +43,15 @@ impl ScrubThread {
                 self.scrubber.start_pass();
             }
             self.scrubber.check_segments();
-            if self.objects.is_some() {
+            if self.is_archive {
                 self.scrubber.check_last_segment();
             }
             let read_time = self.verify_blocks();
-            self.objects.iter().for_each(|objects| self.state_heights(objects));
+            if self.is_archive {
+                self.state_heights();
+            }
             let has_read_objects =
-                self.objects.is_none() || self.health.lock_objects().is_first_pass_complete;
+                !self.is_archive || self.health.lock_objects().is_first_pass_complete;
             if !self.scrubber.is_first_pass() && has_read_objects {
                 self.health.record_first_scrub();
             }
@@ -60,8 +62,8 @@ impl ScrubThread {
     }
 
     /// Makes no statement while the object store is in doubt.
-    fn state_heights(&self, objects: &ObjectHistory) {
-        let damaged_block_count = objects.count_damaged_blocks();
+    fn state_heights(&self) {
+        let damaged_block_count = self.log.count_damaged_blocks();
         let store_id = {
             let mut health = self.health.lock_objects();
             health.damaged_block_count = damaged_block_count;
@@ -76,7 +78,7 @@ impl ScrubThread {
     /// Returns the time that it took.
     fn verify_blocks(&mut self) -> Duration {
         let start = Instant::now();
-        let limit = match (self.objects.is_some(), self.scrubber.is_first_pass()) {
+        let limit = match (self.is_archive, self.scrubber.is_first_pass()) {
             (_, true) => FIRST_PASS_READ_TIME,
             (true, false) => READ_TIME,
             (false, false) => NON_ARCHIVE_READ_TIME,

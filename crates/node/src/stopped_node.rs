@@ -112,9 +112,9 @@ impl StoppedNode {
 
     /// Returns a warning if the node is an archive whose store lacks blocks that it has uploaded.
     pub fn describe_damaged_objects(&self) -> Option<String> {
-        let objects = self.restored.store.create_reader().get_objects()?.clone();
+        let log = self.restored.store.create_reader();
         let (count, location) =
-            (objects.count_damaged_blocks(), objects.get_client().describe_location());
+            (log.count_damaged_blocks(), log.get_objects()?.get_client().describe_location());
         (count > 0).then(|| {
             format!(
                 "the objects of {count} blocks of {} are absent or corrupt in {location}, so its report \

@@ -175,7 +175,8 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         let scrubbing = ScrubThread {
             scrubber: Scrubber::new(store.create_reader()),
             health: handle.health.clone(),
-            objects: store.create_reader().get_objects().cloned(),
+            log: store.create_reader(),
+            is_archive: config.is_archive(),
             inbox: self.inbox.clone(),
             metrics: metrics.clone(),
             stop: self.create_stop_signal(),

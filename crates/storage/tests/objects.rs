@@ -199,6 +199,16 @@ fn damage_to_a_chunk_costs_only_its_blocks() {
     let first_damaged = archive.get_stated_height() + 1;
     assert!((2..=4).contains(&first_damaged), "{first_damaged}");
     assert_eq!(archive.list_unreadable_heights(&chain), Vec::from_iter(first_damaged..=4));
+
+    // A declaration ends the problem.
+    assert_eq!(archive.log.count_damaged_blocks(), 5 - first_damaged);
+    let (first_height, previous_block_id) = (Height(first_damaged), BlockId::ZERO);
+    archive.log.set_lost_blocks(&[LostBlocks {
+        first_height,
+        last_height: Height(4),
+        previous_block_id,
+    }]);
+    assert_eq!((archive.log.count_damaged_blocks(), archive.get_stated_height()), (0, 4));
 }
 
 #[test]

@@ -55,9 +55,9 @@ impl ObjectHistory {
         &self.objects.client
     }
 
-    /// Returns the number of heights whose object is known to be absent or corrupt.
-    pub fn count_damaged_blocks(&self) -> u64 {
-        self.manifest.read().damaged.iter().map(|range| range.end - range.start).sum()
+    /// Returns the heights whose object is known to be absent or corrupt.
+    pub(crate) fn get_damaged_heights(&self) -> RangeSet<u64> {
+        self.manifest.read().damaged.clone()
     }
 
     /// Returns the heights that durable objects hold, as far as no damage is known.

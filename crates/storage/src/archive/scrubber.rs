@@ -60,10 +60,10 @@ impl ObjectScrubber {
             (self.pass_end, self.first_pass_budget) = (u64::MAX, None);
             return Ok(false);
         };
-        let damaged_block_count = self.history.count_damaged_blocks();
+        let damaged_block_count = self.log.count_damaged_blocks();
         let (read_heights, length) = self.verify_pack(Height(range.end.min(self.pass_end) - 1))?;
         self.pass_end = read_heights.start;
-        if self.history.count_damaged_blocks() > damaged_block_count {
+        if self.log.count_damaged_blocks() > damaged_block_count {
             // Older packs may be damaged too, and a statement would cover them.
             self.first_pass_budget = Some((FIRST_PASS_BYTES, FIRST_PASS_PACK_COUNT));
         }

@@ -4,8 +4,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use hinterland_history::BlockMap;
 use hinterland_objects::Bytes;
-use hinterland_types::{ArchivedHeights, FinalityProof, Height, encode};
+use hinterland_types::{ArchivedHeights, BlockState, FinalityProof, Height, encode};
 use rangemap::RangeSet;
 
 use super::StoreReader;
@@ -28,6 +29,18 @@ impl StoreReader {
         let mut blocks = catalog.blocks.clone();
         blocks.set_stored_heights(catalog.archived_heights.clone());
         blocks.get_archived_heights()
+    }
+
+    /// Returns the number of blocks whose object is absent or corrupt, and that are not declared lost.
+    pub fn count_damaged_blocks(&self) -> u64 {
+        let mut heights =
+            self.objects.as_ref().map(|o| o.get_damaged_heights()).unwrap_or_default();
+        for (lost, state) in self.inspect_blocks(BlockMap::list_ranges) {
+            if state == BlockState::Lost {
+                heights.remove(lost.start().0..lost.end().next().0);
+            }
+        }
+        heights.iter().map(|range| range.end - range.start).sum()
     }
 
     /// Returns the least height that the segments hold.
