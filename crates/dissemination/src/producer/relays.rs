@@ -105,7 +105,7 @@ fn send_to_rows(context: &mut Context, chunk: &Arc<Chunk>, task: RelayTask, rows
 pub(super) struct Relays {
     /// The validators of each group that take turns as its relays, by the index of the group.
     groups: BTreeMap<usize, Vec<NodeId>>,
-    /// The members of the groups that have too few of them.
+    /// The members of the groups that have too few validators.
     direct_recipients: Vec<NodeId>,
 }
 
@@ -184,6 +184,16 @@ impl Relays {
         let get_time = |validator| quorum.get_acknowledged_time(id, stream, validator);
         let is_fast = quorum.get_bytes_per_s(id) > MAX_DIRECT_BYTES_PER_S;
         let min_relay_count = if is_fast { 2 } else { MIN_RELAY_COUNT };
+        // Within one region a connection is no limit, so relays only move the cost of the copies. A few
+        // of them would each pay more for all streams than this producer does for its own.
+        let max_spared_count = match is_fast
+            && context.topology.has_single_region()
+            && !quorum.is_saturated(context)
+        {
+            true => (quorum.iter_rates().sum::<usize>() / quorum.get_bytes_per_s(id))
+                .min(context.chain.count_nodes(Role::Producer)),
+            false => 0,
+        };
         let mut selected = Self::default();
         for (group_index, group) in context.topology.groups().iter().enumerate() {
             let mut relays = group.validators.clone();
@@ -208,7 +218,7 @@ impl Relays {
                 let min_time = *times.select_nth_unstable(index).1 - max_lag;
                 relays.retain(|&relay| get_time(relay) >= min_time);
             }
-            if relays.len() < min_relay_count {
+            if relays.len() < min_relay_count || group.validators.len() <= max_spared_count {
                 selected.direct_recipients.extend(
                     group.iter_members().filter(|&member| context.receives_streams(member)),
                 );

@@ -116,6 +116,30 @@ fn repeated_chunk_makes_the_second_relay_send_one_copy_to_the_primary() -> TestR
     Ok(())
 }
 
+#[test]
+fn four_validators_of_one_region_forward_fast_streams_only_if_few_producers_have_them() -> TestResult
+{
+    let size = Size { validator_count: 4, region_count: 1 };
+    for (producer_count, expects_relays) in [(7, false), (2, true)] {
+        let mut cluster = size.start_cluster(size.create_config(), 1_000)?;
+        pin_clients(&mut cluster, 0..16, 0..producer_count);
+        cluster.add_market(Market::new(0..16, 16_000));
+        let mut count_chunks_after = |duration_ms| {
+            cluster.run_for_ms(duration_ms)?;
+            let validators = size.list_validators();
+            let forwarded_count = sum_counters(&cluster, &validators, |c| c.forwarded_chunk_count);
+            let received_count =
+                sum_counters(&cluster, &validators[..1], |c| c.received_chunk_count);
+            Ok::<_, Violation>((forwarded_count, received_count))
+        };
+        let (earlier, later) = (count_chunks_after(3_000)?, count_chunks_after(1_000)?);
+        let share = (later.0 - earlier.0) as f64 / (later.1 - earlier.1) as f64;
+        assert!(if expects_relays { share > 0.9 } else { share < 0.1 }, "{share} were forwarded");
+        converge_in_first_term(&mut cluster)?;
+    }
+    Ok(())
+}
+
 /// Each region has two or three validators. The two streams have 7.5 Mbit/s each, and one connection
 /// between regions carries 5.5.
 #[test]
