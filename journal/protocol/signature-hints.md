@@ -46,7 +46,7 @@ keys' multiples, and verifies single signatures, small groups and everything wit
 
 Hints are used from 32 signatures. A single verification, as of a chunk or at the API, fell from 37 to 29 µs through the key's multiple.
 
-A validator's tasks held at most 256 batches and waited at most 100 ms, even when full. They now start at about 500 batches, and otherwise wait up to 250 ms. A run that arrived just after a slot's start used to wait
+A validator's tasks held at most 256 batches and waited at most 100 ms, even when full. They now start at about 750 batches, and otherwise wait 12 to 250 ms. A run that arrived just after a slot's start used to wait
 100 ms, and was therefore verified again by the replay of a distant producer's draft.
 
 ## What it costs
