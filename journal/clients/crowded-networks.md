@@ -56,7 +56,32 @@ need finality within 90 ms, in which twelve cores replay the block 110 times. At
 | A node prepares the members' keys at its start | 110 nodes otherwise spend 5 core-seconds on it in the first blocks | 50 ms at low priority per start, with 2,000 members |
 | Producers send fast streams directly to a group of few validators in one region | Four validators each forwarded 3.75 times the sum of the streams | A producer sends 15 copies of its own stream instead of 2 |
 
-These changes were measured together, not one by one.
+## Result
+
+Each row is **one run** on the idle machine, and includes the [work per trade](../data-path/validator-cpu.md) that had landed by then. The first row is from [an earlier series](../measurements/capacity-targets.md).
+
+| Build | `members-one-core`: a validator's cores, p99 (ms), stored bytes per trade | `members-base-rate`: p99 (s) |
+|---|---|---|
+| Before | 0.45 to 0.50, 716 to 750, 135 | 8.5 to 13.3 |
+| Hints and a first change of the groups, under `perf`, 26 s | 0.398, 704, 141 | 15.6, with fallback attempts |
+| The first four changes and the final groups, 20 s and 28 s | 0.323, 689, 143 | 6.2, and 1.2 to 2.5 in the first twelve seconds. `perf` ran from about the 19th |
+| Direct streams too, and faster execution | 0.269, 657, 134 | Not run |
+
+The flush size lowered the batches from 4,950 to 4,550 per second. The stored bytes differ between the runs for a reason that we did not measure. Twelve cores still do not carry 3,000 trades/s among 2,000 members.
+The rows with 100 validators at 40,000 trades/s, on six cores and with 120 ms blocks were not run.
+
+Only the direct streams were timed alone: a devnet of 4 validators, 7 producers and 40 members at 32,000 trades/s, on five busy vCPU without LTO, alternately. The figures are ms/s of the protocol thread.
+
+| Other nodes | | Validator | Producer | p50 (ms) | p99 (ms) |
+|---|---|---|---|---|---|
+| 3 leaders, 2 archives | Relayed | 102, 94, 101 | 122, 115, 120 | 472, 471, 471 | 755, 794, 731 |
+| | Direct | 78, 78, 79 | 125, 126, 127 | 541, 480, 495 | 1,037, 756, 829 |
+| 1 leader | Relayed | 87, 88, 103 | 110, 99, 128 | 420, 1,673, 434 | 693, 2,988, 707 |
+| | Direct | 83, 88, 90 | 135, 141, 144 | 428, 447, 452 | 693, 714, 734 |
+
+The cost moves to the producers, and the sum does not fall. Where all nodes share busy cores, the median was 10 to 70 ms worse in five of six pairs. We kept it because a validator is the smaller machine.
+
+`hinterland account` lists 9,001 accounts in 0.16, 0.20 and 0.24 s on a devnet, so it needed no change.
 
 ## Not built
 

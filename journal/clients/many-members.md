@@ -94,6 +94,8 @@ Each row is one run of `157feb87` on the quiet machine, with TLS and 2,000 membe
 
 ## What remains
 
+[A later entry](crowded-networks.md) continues from here.
+
 - At 3,000 trades/s, twelve cores allow a validator about 80 ms/s. An earlier profile had 156: 55 for signatures, 47 for the protocol and 33 for the replay. The clients and the APIs took 2.1 cores.
 - At 40,000 trades/s, 110 nodes of 0.45 cores do not fit on 32.
 - Between sites, the single flush is suspect. On `ordinary` the mean wait from the schedule to the seal was 458 ms, against 315 ms on loopback, and the p99 is about one slot above what finality explains.
