@@ -22,6 +22,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Changes that wait for their nodes](protocol/pending-changes.md)
 - [Switching releases without a maintenance window](protocol/releases.md)
 - [Seven slow producers, and a leader that is catching up](protocol/slow-rotation.md)
+- [Hints for the signatures of batches](protocol/signature-hints.md)
 
 ## Data path and network
 
@@ -46,6 +47,11 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Longer chunks and larger groups of signatures](data-path/chunk-size.md)
 - [Batches by column](data-path/column-encoding.md)
 - [Pacing and selection by matched identities](data-path/matching.md)
+- [Acknowledgements through one collector per group](data-path/collected-acknowledgements.md)
+- [Huge pages and the allocator's purge delay](data-path/huge-pages.md)
+- [Why a long overload filled the pool](data-path/long-overloads.md)
+- [Relayed heartbeats, and finality proofs that are rarely forwarded](data-path/relayed-heartbeats.md)
+- [Rows and relayed manifests: a producer's egress with 1,000 validators](data-path/rows.md)
 
 ## Ledger
 
@@ -81,6 +87,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A day's trades: restart, join and soak](storage/soak.md)
 - [Reading the trade index before the seal](storage/index-prefetch.md)
 - [Only archives and producers keep the member index](storage/member-index-roles.md)
+- [An archive whose memory and start do not grow](storage/identity-record.md)
+- [An archive's history as objects](storage/object-storage.md)
 
 ## API, clients and commands
 
@@ -113,6 +121,10 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [What the outbox sends after a restart](gateway/outbox-order.md)
 - [The gateway's speed](gateway/speed.md)
 - [The gateway's SQL tables](gateway/sql-tables.md)
+- [Fewer batches, chunks and copies with many members](clients/crowded-networks.md)
+- [Resending a batch that a later one has overtaken](clients/overtaken-batches.md)
+- [Python as a binding of the Rust client](clients/python-binding.md)
+- [A silent archive and the gateway's latency](gateway/silent-archive.md)
 
 ## Targets and baselines
 
@@ -122,6 +134,10 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The first baseline](measurements/baseline-first.md)
 - [The capacity targets on one machine](measurements/capacity-targets.md)
 - [The capacity work on separate machines](measurements/separate-machines.md)
+- [Where the time goes after f failures](measurements/bare-quorum.md)
+- [A validator's CPU time per trade](measurements/cpu-per-trade.md)
+- [Moving the measurement scripts into `hinterland-scenarios`](measurements/scripts-into-scenarios.md)
+- [1,000 validators on 50 machines](measurements/thousand-validators-on-50-machines.md)
 
 ## Findings of tests and reviews
 
@@ -134,6 +150,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Audit of assumptions and of changed tests](reviews/assumption-audit.md)
 - [Audit of the promises on separate machines](reviews/promise-audit.md)
 - [A first reading of the manual](reviews/first-reader.md)
+- [Fuzzing the formats that are new since `d178784`](reviews/fuzzing-new-formats.md)
+- [The structure of the manual, and one runner for its guides](reviews/manual.md)
 
 ## Superseded, in whole or in part
 

@@ -13,9 +13,8 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `isolated_producer_ends_no_term…` |
 | A delayed catch-up | `node_catches_up_within_10_s_although_seven_peers…` |
 | A rerun on a slow link | `a_deadline_waits_for_the_original_results…`, `refusals_are_looked_up_if_the_open_items…` |
-| Python's search on a slow link | `test_search_whose_uploads_time_out…` |
 | A silent statement | `slow_statement_shows_progress…` |
-| A delayed error in Python | `test_two_nodes_that_send_endless_responses…` |
+| A delayed error of a read | `test_two_nodes_that_send_endless_responses…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
 | An archive's memory | `filter_of_an_archive_does_not_grow…`. [The soak](measurements/baseline-0.1.0.md#long-operation) reached 542 MiB with 37 GiB of data |
 | Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
@@ -45,6 +44,9 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | With the client core in place of the model client, `backups_of_an_overdue_slot_omit_a_stream…` misses a slot, and `f_relays_that_forward_after_the_repair…` has a p99 of 1,501 ms. Neither is diagnosed | [Simulator](clients/client-core.md#the-simulator) |
 | The simulator has no declarations of lost blocks and no disk limit, and never combines pruning with a restore | [Reading](storage/history-state-machine.md) |
 | The simulator sends no clearing action, and the model of the clearing property test has the same author as the rules | Reading |
+| Several simulator tests pass with their seed and miss their limit with some others: `client_core_spreads_a_load…` with `DATA_PATH_SEED=8`, `backups_of_an_overdue_slot_together…`, `burst_from_a_region_without_producers` and `saturated_streams_of_unnumbered…` | Changes that only shifted the random stream |
+| No test on real processes has the 300 validators of a [large network](../docs/internals/large-networks.md), and none runs `measure-devnet` | Reading |
+| No fuzz target passes the signatures of manifests and acknowledgements, or reads the objects of checkpoints and indexes | [Fuzzing](reviews/fuzzing-new-formats.md) |
 
 ## Data path
 
@@ -55,7 +57,8 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | A resubmission of 200,000 trades on the `ordinary` network takes 6.6 s or more, against a target of 5.9 s | [32 validators](data-path/bursts.md#on-an-idle-machine) |
 | Offered 325,000 trades/s, 32 validators settle 42,000/s and change the term. At 130,000, small signers have a p99 of 2.0 s | [Emulated network](../docs/reference/performance.md#latency-and-throughput) |
 | Offered 65,000 trades/s, one-core validators settle 23,000/s, and 3% of the trades get `quota_exceeded` | [Separate machines](data-path/one-core-validators.md#overload) |
-| With 1,000 validators on 986 machines, 30,000 trades/s collapse, and 3,000 have a p99 of up to 1.8 s. The return of a region has not been run since its two fixes | [Separate machines](data-path/thousand-validators.md#one-validator-per-machine) |
+| With 1,000 validators on 986 machines, 30,000 trades/s collapsed, and 3,000 had a p99 of up to 1.8 s. That run predates the relays of large networks | [Separate machines](data-path/thousand-validators.md#one-validator-per-machine) |
+| With 25 of 1,000 validators on each machine of eight cores, 3,000 trades/s have a p99 of 788 to 822 ms, and 40,000 overload the CPU. Producers with 100 Mbit/s do not carry 40,000, for no known cause | [Separate machines](measurements/thousand-validators-on-50-machines.md) |
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](data-path/slow-relays.md#a-confounder) |
 | 30,000 trades/s from one region have a p99 of 1.01 to 1.03 s on the `poor` network, and of up to 3.9 s in the first 2 s after an idle period | [56 validators](data-path/one-region-load.md#what-remains) |
 | At 30,000 trades/s a validator uses about 1.5 times the CPU of release 0.1.0 | [Loopback](data-path/validator-cpu.md#100-validators) |
@@ -81,5 +84,5 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | The CPU time of a search is not charged to its member | Reading |
 | `submit` of 1,000,000 rows misses its aims of 6 s and 256 MiB. Pending rows still take about 1 kB each | [Busy machine](clients/large-files.md) |
 | In one fault schedule that skips days, answers for trades beyond their gate arrived at about 450 per second, and 2,797 missed the timeout of `bench`. The cause is not known | One run by a tester (a model) |
-| Risk prices raise a validator's CPU time by 11.5% to 13%, against an aim of 10% | [Loopback](ledger/exposure.md) |
+| At 3,000 trades/s, risk prices probably still raise a validator's CPU time by over 10%. At 40,000 they raise it by 8.5% | [One pair of runs](ledger/exposure.md) |
 | Each validator verifies every report of a restore, which takes 49 CPU seconds in all with 100 validators and grows with the square | [Loopback](protocol/watermark.md) |
