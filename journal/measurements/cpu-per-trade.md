@@ -40,13 +40,16 @@ The executor takes 0.6 µs in one process and in a node at 100,000/s, but 0.94 n
 
 ## Near saturation the cost rises
 
-At 370,000/s the profile shows three things that a node with spare time lacks. They are the next steps.
+At 370,000/s the profile shows three things that a node with spare time lacks.
 
-| Cost (ns) | Cause | Idea, not tried |
+| Cost (ns) | Cause | Remedy |
 |---|---|---|
-| 187 in the index's lookups | Probably the flush thread, which has low priority: frozen memtables wait, and the executor builds and probes a hash table for each | Flush at normal priority |
+| 187 in the index's lookups | The flush thread had low priority, so frozen memtables wait, and the executor builds and probes a hash table for each | Built, see below |
 | 204 on the executor's ordered thread | Probably blocks that the node applies from their write sets after it has fallen behind | |
-| 218 for proofs and HTTP | Clients have their feeds on this validator, and the first proof hashes the result tree again | Keep the tree from the replay on a node with an open feed |
+| 218 for proofs and HTTP | Clients have their feeds on this validator, and the first proof hashes the result tree again | Not tried: keep the tree from the replay on a node with an open feed |
+
+A memtable of 131,072 entries or more is now written at normal priority. Smaller ones keep the low priority, so that nothing changes below about 260,000 trades/s. In one process on a full core, with blocks
+of 180,000 trades, the replay took 689, 985, 651 and 678 ns per trade before, and 566, 565, 570 and 564 after, in alternating runs. Its wall time fell from about 800 to 620. No whole node was measured with this change.
 
 At 400,000/s the network collapsed to 133,000/s, with three changes of the term and 76,317 `quota_exceeded`, while the validators averaged 0.68 cores. The cause was not found.
 

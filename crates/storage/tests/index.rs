@@ -192,6 +192,25 @@ fn large_block_replaces_an_entry_of_its_memtable_before_and_after_the_flush() {
     assert!(list_entries(&open_index(&directory, 3)) == entries);
 }
 
+/// Two threads write them, which differ in their priority.
+#[test]
+fn large_and_small_memtables_are_flushed_in_order() {
+    let directory = TempDir::new().unwrap();
+    let index = open_index(&directory, 0);
+    let mut expected = BTreeMap::new();
+    for (entry_count, height) in [140_000, 200, 135_000, 132_000, 100].into_iter().zip(1..) {
+        let entries = Vec::from_iter((0..entry_count).map(|id| create_entry(id, height, 0)));
+        index.insert_entries(Height(height), &entries, NO_EXPIRY);
+        expected.extend(entries.into_iter().map(|entry| (entry.identity, entry)));
+    }
+    drop(index);
+    let index = open_index(&directory, 5);
+    assert_eq!(index.get_indexed_height(), Height(5));
+    for (&identity, &entry) in expected.iter().step_by(97) {
+        assert_eq!(index.find_entry(identity), Some(entry));
+    }
+}
+
 #[test]
 fn encoded_entry_equals_the_borsh_encoding_of_its_fields() {
     let entry = create_entry(0x0102_0304_0506, 0x0708_090a_0b0c, 0x0d0e_0f10);

@@ -26,6 +26,7 @@ pub const MIN_SYNCED_ENTRY_COUNT: usize = 1 << 21;
 const POLL_INTERVAL: usize = 1 << 16;
 
 pub fn merge_runs(shared: &Shared, trigger: Receiver<()>) -> Result<()> {
+    crate::lower_thread_priority();
     // These runs come from a snapshot, or have lost their summaries.
     let (runs, min_entry_count) = {
         let state = shared.read_state();

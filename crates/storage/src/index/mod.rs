@@ -346,12 +346,9 @@ fn spawn_thread(
     let thread_shared = shared.clone();
     thread::Builder::new()
         .name(name.into())
-        .spawn(move || {
-            crate::lower_thread_priority();
-            match (run(&thread_shared), &thread_shared.failure) {
-                (Err(error), Some(failure)) => failure.record_error(error),
-                (result, _) => panic_on_error(result),
-            }
+        .spawn(move || match (run(&thread_shared), &thread_shared.failure) {
+            (Err(error), Some(failure)) => failure.record_error(error),
+            (result, _) => panic_on_error(result),
         })
         .context("start a thread for", &shared.directory)
 }
