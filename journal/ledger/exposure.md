@@ -61,7 +61,7 @@ The second build also has the [other changes to execution](../measurements/cpu-p
 | 1,500 | First | 4,127, 4,063, 4,582 | 5,768, 5,335, 5,865 | 1,641 |
 | 1,500 | Second | 3,877, 3,937, 3,905 | 5,292, 5,136, 5,362 | 1,387 |
 
-Small blocks gain 0.25 µs in the replay, and lose about 0.15 of it in freeing the old pages. Their cost is per member: a copy of the book and of a page, a salt and a leaf.
+Small blocks gain 0.25 µs in the replay, and lose about 0.15 of it in freeing the old pages. Their cost is per member: a copy of the book and of a page, a salt and a leaf. By `perf`, half of it is the allocation and freeing of about eight objects per member.
 
 A whole validator was measured as above, with what is now `hinterland-scenarios measure-devnet clearing`.
 
