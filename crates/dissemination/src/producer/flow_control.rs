@@ -18,7 +18,10 @@ use crate::store::{ChunkStore, Stream};
 /// A batch is not sent while another stream's unacknowledged copy is younger than this.
 const COPY_TIMEOUT: Duration = Duration::from_millis(500);
 /// With fewer unexecuted blocks in the streams, the next block may not be full.
-const CONGESTED_BLOCK_COUNT: usize = 2;
+const FULL_BACKLOG_BLOCK_COUNT: usize = 2;
+/// A congestion lasts this long after its latest sign. Pacing itself shortens the backlog, and the end
+/// of a congestion releases every batch that has waited long (`journal/data-path/long-overloads.md`).
+const CONGESTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval at which paused signers and deferred batches get another turn.
 const DEFERRAL_TIME: Duration = Duration::from_millis(50);
 
@@ -41,6 +44,10 @@ impl Producer {
         if context.now() >= self.resume_at {
             self.resume_at = context.now() + DEFERRAL_TIME;
             self.queue.resume_batches();
+            let size_limit = self.get_size_limit(context, &[]);
+            if self.quorum.is_saturated(context) || self.pool.size() > size_limit {
+                self.congested_until = context.now() + CONGESTION_TIMEOUT;
+            }
         }
         let run_bytes = self.stream.estimate_run_bytes();
         let min_bytes = if context.now() >= self.flush_at { 1 } else { run_bytes };
@@ -120,10 +127,10 @@ impl Producer {
     }
 
     fn get_congestion(&self, context: &Context) -> Congestion {
-        if self.pool.size() > CONGESTED_BLOCK_COUNT * self.get_size_limit(context, &[]) {
-            Congestion::Blocks
-        } else if self.quorum.is_saturated(context) {
-            Congestion::Links
+        if self.pool.size() > FULL_BACKLOG_BLOCK_COUNT * self.get_size_limit(context, &[]) {
+            Congestion::FullBacklog
+        } else if context.now() < self.congested_until {
+            Congestion::Recent
         } else {
             Congestion::None
         }

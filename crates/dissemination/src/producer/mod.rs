@@ -62,6 +62,8 @@ pub(crate) struct Producer {
     flush_at: Instant,
     /// When the paused signers and the deferred batches get another turn.
     resume_at: Instant,
+    /// Until when signers are paced, unless congestion continues.
+    congested_until: Instant,
     stream: OwnStream,
     quorum: QuorumTracker,
     overdue: OverdueMonitor,
@@ -81,6 +83,7 @@ impl Producer {
             queue: Queue::default(),
             flush_at: Instant::default(),
             resume_at: Instant::default(),
+            congested_until: Instant::default(),
             stream: OwnStream::new(index, stream_key, compresses_runs),
             quorum: QuorumTracker::default(),
             overdue: OverdueMonitor::default(),

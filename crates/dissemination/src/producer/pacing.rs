@@ -33,12 +33,13 @@ const WITHHELD_SHARE_DIVISOR: usize = 12;
 /// client backs off for up to 1 s.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1_500);
 
-/// What is full. In a congestion, holding a batch back costs no goodput.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Congestion {
     None,
-    Links,
-    Blocks,
+    /// The links or the blocks have lately carried less than was offered.
+    Recent,
+    /// The next block will be full in any case, so holding a batch back costs no goodput.
+    FullBacklog,
 }
 
 pub(super) fn get_pool_size(context: &Context) -> usize {
@@ -95,7 +96,7 @@ impl Unmatched {
             .is_none_or(|latest| queued.batch.nonce().get_sequence_distance(latest) <= 1);
         let allowance = self.get_allowance(context, participant);
         let max_surplus = match congestion {
-            Congestion::Blocks => (allowance / FULL_BLOCK_DIVISOR).max(MIN_BASE_ALLOWANCE),
+            Congestion::FullBacklog => (allowance / FULL_BLOCK_DIVISOR).max(MIN_BASE_ALLOWANCE),
             _ => allowance,
         };
         let max_growth = match max_surplus.checked_sub(surplus) {
@@ -112,11 +113,19 @@ impl Unmatched {
             let pair = trade.counterparty.map(|index| self.get_pair(signer, index));
             pair.is_some_and(|pair| pair.get_surplus() > pool_size / 50)
         };
-        let waiting_since = match is_congested || queued.sample.iter().any(is_far_behind) {
+        let follows_matches = is_congested
+            || self.is_surplus_critical(context)
+            || queued.sample.iter().any(is_far_behind);
+        let waiting_since = match follows_matches {
             true => queued.admitted_at.max(participant.matched_at),
             false => queued.admitted_at,
         };
         counts_withheld || context.now() < waiting_since + MAX_WAIT
+    }
+
+    /// Returns whether the surpluses keep growing in spite of pacing, so that its timeouts would fill the pool.
+    fn is_surplus_critical(&self, context: &Context) -> bool {
+        self.totals().surplus > get_pool_size(context) / 3
     }
 
     /// Returns whether the streams hold the counterparts of at least about half of the trades of `queued`.
@@ -133,9 +142,11 @@ impl Unmatched {
         queued: &QueuedBatch,
         counts_withheld: bool,
     ) -> usize {
+        let silence_timeout =
+            if self.is_surplus_critical(context) { MAX_WAIT } else { SILENCE_TIMEOUT };
         let is_active = |&counterparty: &usize| {
             let streamed_at = self.get_participant(counterparty).streamed_at;
-            streamed_at.is_some_and(|streamed_at| context.now() < streamed_at + SILENCE_TIMEOUT)
+            streamed_at.is_some_and(|streamed_at| context.now() < streamed_at + silence_timeout)
         };
         let (mut match_count, mut addition) = (0, 0);
         for trades in queued.sample.chunk_by(|left, right| left.counterparty == right.counterparty)

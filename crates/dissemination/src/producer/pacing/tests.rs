@@ -51,7 +51,7 @@ impl Streams {
 
     fn is_batch_ahead(&self, batch: Arc<Batch>, is_congested: bool) -> bool {
         let queued = QueuedBatch::new(&create_context(), batch);
-        let congestion = if is_congested { Congestion::Blocks } else { Congestion::None };
+        let congestion = if is_congested { Congestion::FullBacklog } else { Congestion::None };
         self.unmatched.is_ahead(&self.context, &queued, congestion)
     }
 }
@@ -185,6 +185,21 @@ fn without_congestion_a_counterparty_that_is_far_behind_holds_other_trades_for_a
     let is_ahead =
         |parties| streams.is_batch_ahead(sign_trades(1, parties, 140_000..140_010), false);
     assert_eq!([[0, 1], [1, 2]].map(is_ahead), [true, false]);
+}
+
+#[test]
+fn once_the_surpluses_fill_a_third_of_the_pool_a_batch_follows_a_slow_and_quiet_counterparty() {
+    let mut streams = Streams::start();
+    streams.record_trades(2, [2, 3], 0..190_000);
+    streams.record_trades(3, [2, 3], 0..10_000);
+    streams.record_trades(1, [0, 1], 1_000..9_000);
+    streams.set_time(2_500);
+    streams.record_trades(0, [0, 1], 1_000..1_100);
+    for (time_ms, expected) in [(5_499, true), (5_500, false)] {
+        streams.set_time(time_ms);
+        let is_ahead = streams.is_batch_ahead(sign_trades(1, [0, 1], 9_000..10_000), false);
+        assert_eq!(is_ahead, expected, "time_ms is {time_ms}");
+    }
 }
 
 #[test]
