@@ -10,7 +10,7 @@ A producer now logs its backlog with each final block (`RUST_LOG=info,backlog=de
 never levelled off. They rose from 52,000 to 144,000 in 34 s, together with the mean batch, which grew from 190 to 990 trades as ever more clients had a backlog. The short overload ended before that.
 The simulator with the product's client core showed the same drift, so most trials below ran there. Its replay costs a fixed time per settled trade. Each figure is a single run.
 
-We did not log the moment at which the pool fills. The halving follows from the rules: `bench` does not repeat a refused confirmation, so its counterpart stays pending, and the pool never drains again.
+The halving follows from the first refusals: `bench` does not repeat a refused confirmation, so its counterpart stays pending, and the pool never drains again.
 
 ## Causes, and what each change gains
 
@@ -18,7 +18,7 @@ We did not log the moment at which the pool fills. The halving follows from the 
 |---|---|---|
 | All seven producers saw the same remainder of a signer's allowance, and each released a batch for it | Only the signer's next batch by sequence number may use it up | 40 members, 90,000/s on a capacity of 30,000: 125,000 and rising, then 64,000 and flat. 500 members, 24,000/s on 8,000: 72,000 and rising, then 38,000 |
 | A small member's backlog was cut into batches of 1,000, of which half stays pending | After status 429, a batch holds one block's worth of its member, or an equal share | 2,000 members, 50,000/s on 20,000 for 40 s: 123,000 and rising, then 95,000 and flat |
-| The allowance was the same whether or not blocks were full, and pacing outlasted a congestion by 1 s | A third of it while the streams hold two blocks, and no pacing as soon as they do not | See the next table |
+| The allowance was the same whether or not blocks were full | A third of it while the streams hold two blocks | See the next table |
 | Half of a full block went to the smallest signers, ahead of their counterparts in the backlog | At most 25,000 confirmations pass | Not measured alone. It matters only in blocks of over 50,000 |
 | A party to half of the trades got at most a quarter of a block | It gets as much as the small signers together | Not measured alone |
 | The thresholds counted confirmations, and half of the random ids use two units | The last threshold counts units, and falls as the pool fills | Not measured alone |
@@ -33,7 +33,7 @@ The first change also let an eligible batch pass the waiting ones of its signer.
 | 2.5 blocks | 0.3 | 453,000, 31,000 | 445,000, 20,000 |
 
 The simulator charges nothing for a pending confirmation, and a real validator does. In a profile of one validator, a trade cost 4.9 µs at a steady 60,000/s and 5.3 µs in an overload that settled 69,000/s, with
-most trades split over two blocks. The log stores such a trade twice, which added 0.3 µs. The pending set added 0.2 µs, and new pages 0.16. So we took the third row, although it settles 2% less in the simulator.
+most trades split over two blocks. The log stores such a trade twice, which added 0.3 µs. The pending set added 0.2 µs, and new pages 0.16. So we took the third row, although it settles 2% less in the simulator. Its immediate end of a congestion was [a mistake](#full-size).
 
 ## The size limit
 
@@ -48,6 +48,36 @@ most trades split over two blocks. The log stores such a trade twice, which adde
 
 With 130,000 withheld confirmations of its own, a member still waited 28 s for a withdrawal on an idle chain. Without congestion, pacing had started from all unmatched confirmations, although a withheld one
 says nothing about anyone's pace. It now starts from the surpluses. A withdrawal also passes waiting batches, enters a full queue, and passes the unsigned backlog in the client. The tester's script then measured 0.6 s.
+
+## Full size
+
+These are single runs on a virtual machine with 32 vCPU (AMD EPYC), without link-time optimization and with a few more counters in the log. Unless a row names a benchmark, the command was
+`hinterland-scenarios measure --network loopback --validators 4 --archives 2 --pin-validators -- --rate N`. Other changes to the CPU time per trade lie between the builds.
+
+The first build (`e93e294f`, with units) had the whole allowance, and paced from one block of backlog and for 1 s more.
+
+| Load | Settled trades/s | Unmatched confirmations | `quota_exceeded` |
+|---|---|---|---|
+| 600,000/s for 36 s | 215,000, while the vCPU waited 45 s for the host | 150,000, falling to 80,000 | 0 |
+| 250,000/s among 2,000 members for 26 s | 128,000 | 125,000 to 178,000 | 0 |
+| 240,000/s, and the quorum pauses for 4 s | 250,000 to 270,000 afterwards, so the p99 stayed at 7 s | 100,000 to 184,000 | 0 |
+| A step to 100,000/s among 2,000 members | All. The p99 of the first seconds was 1.9, 1.6, 1.0 and 0.8 s | Under 18,000 | 0 |
+
+The second build (`d27c6434`) ended a congestion as soon as the streams held under two blocks. In the simulator the size limit is steady, so the backlog never fell that low. Real limits varied between 200,000
+and 400,000. Batches wait 3 to 4 s in the queues of such an overload, and without congestion they wait at most 3 s, so we infer that each dip released nearly all of them.
+
+| Load | Settled trades/s | Unmatched confirmations | `quota_exceeded` |
+|---|---|---|---|
+| `one-core-overload` | 247,000, and about 275,000 after the first 2 s | 150,000 to 350,000 | 0 |
+| `one-core-paused` | About 255,000 after the pause. The p99 was 4.0 s | 105,000 to 244,000 | 0 |
+| `backlog-withheld` | 158,000. The one-sided confirmations were pending within 3.9 s | Up to 764,000 | 1,774,776 |
+| 300,000/s among 2,000 members, `--pattern bursts`, 28 s | 64,000 | The table's limit | 1,532,675 |
+| The same with `--pattern hub`, 24 s | 73,000, with 11 missed slots | Up to 908,000 | 383,002 |
+| `members-burst` | All, at a p99 of 14.8 s. The processes used 31 of 32 cores | Up to 299,000 | 0 |
+
+These runs also show the halving: after the first refusals, the same number of confirmations per block settled 50,000 trades/s instead of 250,000.
+
+A congestion now lasts 2 s after the streams last held one block. Once the surpluses exceed a third of the pool, a batch also follows its counterparties without congestion, and waits longer for a silent one.
 
 ## Options that we only reasoned about
 
