@@ -104,3 +104,47 @@ for 0.25 to 0.30 s per second instead of 0.36 to 0.42. The table above shows no 
 | 60,000 trades/s for 12 s | 5,480; 2% without a result; 5,714 | 5,784; 10% without a result; 5,964 |
 
 It was not kept. The commit is "Run the executor below the protocol thread's priority", and the next one removes it.
+
+## The final series
+
+A third set of 114 machines ran `b8802352`, built with the release profile. It also has the cheaper signatures, encoding and selection, so these runs do not isolate any change. Each run is a new chain, and `bench-merge` joined the four regions.
+
+```sh
+hinterland bench --genesis genesis.json --keys keys --tls-roots tls-root.pem --shard I/4 --seed I --start-unix-ms START --rate 10000 --duration-s 30 --warm-up-s 6
+```
+
+At 100,000 trades/s the warm-up is 12 s. The runs are in the order in which they ran.
+
+| Run | p50 (ms) | p99 (ms) | p99 by region | Notes |
+|---|---|---|---|---|
+| 40,000 | 622 | 1,104 | 908 to 1,310 | The host took 3.7 cores of one producer |
+| 100,000, and 33 kills at 22 s of 36 | 1,095 | 2,080 | 2,004 to 2,136 | 1,394 to 1,898 per second before the kills, and 1,510 to 2,537 after. The gap is 1,071 ms |
+| 40,000 | | | 831 to 858 | Void. One `bench` was not ready in time, so the load was 30,000 |
+| 40,000, 33 kills at 10 s, and restarts at 24 s | 727 | 1,327 | 1,276 to 1,401 | They were within 1 s of the chain after 6.2 to 12.3 s, and the 17 with an empty disk after 7.1 to 14.1 s |
+| 40,000 | 594 | 885 | 852 to 912 | |
+| 100,000 for 372 s | 862 | 1,539 | 1,486 to 1,608 | All 37.2 million settled. Peak memory was 602 MiB at the median validator and 699 at most |
+| 40,000 | 647 | 1,116 | 1,028 to 1,192 | |
+| 100,000, and 33 kills | | None | | No block for 19 s. 41% had no result at the end |
+| 100,000, and 33 kills | 8,774 | None | | No block for 6.5 s, and 12 missed slots. 15% had no result at the end |
+
+| The median validator has (ms from the slot's start) | Limit | 40,000 before | 40,000, in the best and the first run | 100,000 |
+|---|---|---|---|---|
+| The draft | 41 | 54 | 47, 48 | 56 |
+| Replayed the block | 68 | 136 | 86, 95 | 234 |
+| Sent its commit vote | 112 | 198 | 141, 155 | 315 |
+| The finality proof | 154 | 257 | 199, 220 | 397 |
+
+The limits are those of [40,000 trades/s](where-the-time-goes.md#the-table). The finality proof reaches validators 10 ms after the producers by design.
+
+### The two stalls
+
+Before the kills, the host had left one or two validators only 0.4 to 0.8 of their two cores. In the worse run, two of them finalized no block for 9 and 17 s although they received 37 to 95 Mbit/s, and were 14 and 19 s behind when the quorum needed them.
+They resumed at about the time at which their protocol threads stopped handling the streams. The likely cause is a gap in the rule above: it takes the size of a block from those that the node holds, and these had assembled no large one yet.
+That is not confirmed.
+
+## What to do next
+
+1. Take the size for leaving the streams from the manifests, and leave them whenever catching up makes no progress for a few seconds.
+2. At 100,000 trades/s, only 17 validators assemble the draft before the manifest arrives, because the last chunks still wait in the relays' links. The others start 60 ms later.
+3. A new load starts with blocks that grow fourfold from `base_block_size`. At 100,000 trades/s from idle, the first four seconds have a p99 of 2.1 to 4.9 s. A step from 40,000 was not measured.
+4. Memory at 100,000 trades/s rises from 460 MiB after 36 s to 602 MiB after 6 minutes. Its parts were not measured.
