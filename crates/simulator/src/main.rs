@@ -31,6 +31,9 @@ struct Arguments {
     /// Neither prunes nor restores the network in any seed.
     #[arg(long, conflicts_with = "restores")]
     keep_all_blocks: bool,
+    /// Applies the rules of a large network only from 300 validators, in every seed.
+    #[arg(long)]
+    keep_default_topology: bool,
     /// The number of threads. By default, one per core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -85,8 +88,16 @@ fn print_coverage(totals: &[Totals]) {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, validators, restores, keep_all_blocks, threads, trace } =
-        Arguments::parse();
+    let Arguments {
+        seed,
+        count,
+        validators,
+        restores,
+        keep_all_blocks,
+        keep_default_topology,
+        threads,
+        trace,
+    } = Arguments::parse();
     if trace {
         tracing_subscriber::fmt().with_env_filter("debug").without_time().with_ansi(false).init();
     }
@@ -94,6 +105,7 @@ fn main() -> ExitCode {
         validator_count: validators,
         prefers_restores: restores,
         keeps_all_blocks: keep_all_blocks,
+        keeps_default_topology: keep_default_topology,
         prints_trace: trace,
     };
     let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);

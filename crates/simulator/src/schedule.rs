@@ -45,6 +45,8 @@ pub struct ScheduleOptions {
     pub prefers_restores: bool,
     /// Whether no seed prunes or restores the network. It overrides `prefers_restores`.
     pub keeps_all_blocks: bool,
+    /// Whether no seed applies the rules of a large network to a smaller one.
+    pub keeps_default_topology: bool,
     pub prints_trace: bool,
 }
 
@@ -52,6 +54,11 @@ impl ScheduleOptions {
     /// Returns whether the schedule of `seed` may prune or restore the network.
     pub fn may_remove_blocks(&self, seed: u64) -> bool {
         self.has_restores(seed) || (!self.keeps_all_blocks && seed % PRUNING_SEED_PERIOD == 6)
+    }
+
+    /// Returns whether the schedule of `seed` applies the rules of a large network at any size.
+    pub fn scales_topology(&self, seed: u64) -> bool {
+        !self.keeps_default_topology && seed % LARGE_NETWORK_SEED_PERIOD < 4
     }
 
     fn has_restores(&self, seed: u64) -> bool {
@@ -182,7 +189,7 @@ fn create_plan(random: &mut Random, seed: u64, options: ScheduleOptions) -> (Clu
         config.retention_blocks =
             config.snapshot_threshold.map(|threshold| threshold * (1 + seed % 2));
     }
-    if seed % LARGE_NETWORK_SEED_PERIOD < 4 {
+    if options.scales_topology(seed) {
         config.topology_scale = TopologyScale { group_size: SMALL_GROUP_SIZE, min_large_count: 0 };
     }
     if seed % 5 < 2 {

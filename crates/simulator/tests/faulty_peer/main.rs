@@ -30,8 +30,6 @@ const MAX_ADDED_BYTES: i64 = 256 * 1024;
 /// The nodes also hold a producer's blocks up to their quota, and its chunks of the last second.
 const MAX_ADDED_PRODUCER_BYTES: i64 = 640 * 1024;
 
-const FIRST_LARGE_SEED: u64 = 4;
-
 type CreateMessage = fn(&mut FaultyPeer, &Cluster) -> Option<Message>;
 
 /// What the honest nodes send only if a message of the peer has passed every check.
@@ -94,16 +92,16 @@ struct Attack {
 }
 
 impl Attack {
-    /// Runs a cluster that recovers, syncs, equivocates and loads a snapshot. From `FIRST_LARGE_SEED`, it follows
-    /// the rules of a large network.
-    fn start(seed: u64, node: NodeId) -> Result<Self, Violation> {
+    /// Runs a cluster that recovers, syncs, equivocates and loads a snapshot. With `is_large`, it follows the
+    /// rules of a large network.
+    fn start(seed: u64, node: NodeId, is_large: bool) -> Result<Self, Violation> {
         let frames = Frames::default();
         for is_large in [false, true] {
             record_frames(&frames, create_scale(is_large))?;
         }
         let config = ClusterConfig {
             seed,
-            topology_scale: create_scale(seed >= FIRST_LARGE_SEED),
+            topology_scale: create_scale(is_large),
             archive_count: 1,
             region_count: 2,
             snapshot_threshold: Some(4),
@@ -254,12 +252,12 @@ fn capture_warnings(run: impl FnOnce()) -> String {
     warnings
 }
 
-fn check_faulty_peer(seed: u64, node: NodeId) -> Result<(), Violation> {
-    let mut baseline = Attack::start(seed, node)?;
+fn check_faulty_peer(seed: u64, node: NodeId, is_large: bool) -> Result<(), Violation> {
+    let mut baseline = Attack::start(seed, node, is_large)?;
     baseline.flood_nodes(|_, _| None)?;
     let baseline_bytes = baseline.measure_node_memory();
 
-    let mut attack = Attack::start(seed, node)?;
+    let mut attack = Attack::start(seed, node, is_large)?;
     let warnings = capture_warnings(|| {
         assert_eq!(attack.flood_nodes(FaultyPeer::create_verifiable_message), Ok(()));
     });
@@ -298,13 +296,20 @@ fn check_faulty_peer(seed: u64, node: NodeId) -> Result<(), Violation> {
 #[test]
 fn faulty_peer_of_any_role_causes_no_panic_no_violation_and_no_memory_growth() {
     for (seed, role) in (0..8).zip(Role::ALL.into_iter().cycle()) {
-        assert_eq!(check_faulty_peer(seed, NodeId::new(role, 0)), Ok(()), "seed {seed}");
+        assert_eq!(check_faulty_peer(seed, NodeId::new(role, 0), false), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn faulty_peer_of_a_large_network_causes_no_panic_no_violation_and_no_memory_growth() {
+    for (seed, role) in (4..8).zip(Role::ALL) {
+        assert_eq!(check_faulty_peer(seed, NodeId::new(role, 0), true), Ok(()), "seed {seed}");
     }
 }
 
 #[test]
 fn decoder_accepts_only_canonical_frames_and_allocates_little_for_a_false_length() {
-    let mut attack = Attack::start(0, NodeId::new(Role::Leader, 0)).unwrap();
+    let mut attack = Attack::start(0, NodeId::new(Role::Leader, 0), false).unwrap();
     attack.flood_nodes(|_, _| None).unwrap();
     let frames = attack.frames;
     let mut random = ChaCha8Rng::seed_from_u64(0);

@@ -4,17 +4,24 @@ use rayon::prelude::*;
 
 use crate::support::*;
 
-/// A seed that prunes or restores the network runs again without either, which gives it other faults.
+/// A seed that prunes or restores the network runs again without either, which gives it other faults. One
+/// that scales the topology also runs with the default one.
 fn check_seed(seed: u64, validator_count: Option<u16>) {
     let validators =
         validator_count.map_or(String::new(), |count| format!(" --validators {count}"));
-    let command = format!("simulate{validators} --seed {seed} --trace");
+    let check_schedule = |options, flags| {
+        let command = format!("simulate{validators} --seed {seed} --trace{flags}");
+        assert_eq!(run_schedule(seed, options).result, Ok(()), "replay with `{command}`");
+    };
     let options = ScheduleOptions { validator_count, ..Default::default() };
-    assert_eq!(run_schedule(seed, options).result, Ok(()), "replay with `{command}`");
+    if options.scales_topology(seed) {
+        check_schedule(options, "");
+    }
+    let options = ScheduleOptions { keeps_default_topology: true, ..options };
+    check_schedule(options, " --keep-default-topology");
     if options.may_remove_blocks(seed) {
-        let result =
-            run_schedule(seed, ScheduleOptions { keeps_all_blocks: true, ..options }).result;
-        assert_eq!(result, Ok(()), "replay with `{command} --keep-all-blocks`");
+        let options = ScheduleOptions { keeps_all_blocks: true, ..options };
+        check_schedule(options, " --keep-default-topology --keep-all-blocks");
     }
 }
 
@@ -25,7 +32,7 @@ fn random_schedules_keep_every_promise() {
 
 #[test]
 fn random_schedules_with_100_validators_keep_every_promise() {
-    (0..4).for_each(|seed| check_seed(seed, Some(100)));
+    (0..4).into_par_iter().for_each(|seed| check_seed(seed, Some(100)));
 }
 
 #[test]

@@ -274,8 +274,9 @@ fn backup_fills_an_overdue_slot_although_all_validators_but_one_must_fetch_its_b
 /// A change of the protocol may move these schedules away from their faults, which the scripts above keep.
 #[test]
 fn schedules_that_lost_a_slot_to_a_fallback_block_keep_every_promise() {
+    let options = ScheduleOptions { keeps_default_topology: true, ..Default::default() };
     for seed in [9_019_153, 9_025_544, 10_041_412, 11_012_547, 13_030_646, 13_039_247] {
-        assert_eq!(run_schedule(seed, ScheduleOptions::default()).result, Ok(()), "seed {seed}");
+        assert_eq!(run_schedule(seed, options).result, Ok(()), "seed {seed}");
     }
 }
 
@@ -344,7 +345,11 @@ fn node_catches_up_soon_after_slow_transfers_and_a_lost_answer() -> TestResult {
 #[test]
 fn schedules_that_failed_after_a_restore_keep_every_promise() {
     for (seed, prefers_restores) in [(20_200_236, false), (20_248_150, false), (20_033_245, true)] {
-        let options = ScheduleOptions { prefers_restores, ..ScheduleOptions::default() };
+        let options = ScheduleOptions {
+            prefers_restores,
+            keeps_default_topology: true,
+            ..Default::default()
+        };
         assert_eq!(run_schedule(seed, options).result, Ok(()), "seed {seed}");
     }
 }
