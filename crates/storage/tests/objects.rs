@@ -156,6 +156,24 @@ fn block_is_stated_and_evicted_only_while_an_intact_object_holds_it() {
 }
 
 #[test]
+fn replacement_of_a_damaged_pack_is_read_back_before_its_blocks_are_evicted() {
+    let (chain, [data_directory, store_directory]) =
+        (create_chain(9, 1), [(); 2].map(|()| create_directory()));
+    let mut archive = Archive::open(&data_directory, &store_directory);
+    archive.archive_blocks(&chain, 3);
+    for _ in 0..2 {
+        flip_bit(&list_packs(&store_directory)[0], 100);
+        archive.evict_segments(8);
+        assert_eq!(archive.list_unreadable_heights(&chain), [0; 0]);
+        assert_eq!(archive.log.find_least_logged_height(), Some(Height(1)));
+        archive.upload_blocks();
+    }
+    archive.evict_segments(8);
+    assert_eq!(archive.log.find_least_logged_height(), Some(Height(9)));
+    assert_eq!(archive.list_unreadable_heights(&chain), [0; 0]);
+}
+
+#[test]
 fn any_damage_to_a_pack_is_found_and_ends_when_the_object_is_put_back() {
     let (chain, store_directory) = (create_chain(6, 1), create_directory());
     Archive::open(&create_directory(), &store_directory).archive_blocks(&chain, 2);

@@ -23,6 +23,7 @@ pub(crate) mod tree;
 mod uploader;
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use hinterland_objects::{Bytes, ObjectClient, RequestError};
 use hinterland_types::Height;
@@ -44,6 +45,8 @@ pub struct ObjectHistory {
     pub(crate) objects: Objects,
     /// The durable manifest, and the damage that has been found since.
     manifest: RwLock<Manifest>,
+    /// Rises with each new finding of damage.
+    finding_count: AtomicU64,
     /// The durable manifest before the [`BlockUploader`] has started.
     initial_manifest: Manifest,
     /// Why the start has used the node's own copy of the manifest, if it has.
@@ -103,12 +106,17 @@ impl ObjectHistory {
         Ok((heights, pack))
     }
 
+    fn get_finding_count(&self) -> u64 {
+        self.finding_count.load(Ordering::SeqCst)
+    }
+
     fn record_damage(&self, heights: Range<u64>) {
         let damaged = &mut self.manifest.write().damaged;
         if damaged.gaps(&heights).next().is_some() {
             let (first_height, last_height) = (heights.start, heights.end - 1);
             tracing::warn!(first_height, last_height, "an object with blocks is absent or corrupt");
             damaged.insert(heights);
+            self.finding_count.fetch_add(1, Ordering::SeqCst);
         }
     }
 }

@@ -39,7 +39,8 @@ pub fn mount_objects(
         (stored, _) => (stored?, None),
     };
     let (objects, initial_manifest) = (Objects::new(client), manifest.clone());
-    Ok(ObjectHistory { objects, manifest: manifest.into(), initial_manifest, start_error })
+    let (manifest, finding_count) = (manifest.into(), Default::default());
+    Ok(ObjectHistory { objects, manifest, finding_count, initial_manifest, start_error })
 }
 
 fn select_manifest(

@@ -30,6 +30,8 @@ pub struct ObjectScrubber {
     recheck_start: u64,
     /// The heights of the log's oldest segments whose packs have been read.
     verified_heights: RangeSet<u64>,
+    /// That of `history` before those reads. After a later finding, a pack may be an unread replacement.
+    finding_count: u64,
 }
 
 impl ObjectScrubber {
@@ -42,6 +44,7 @@ impl ObjectScrubber {
             first_pass_budget: Some((FIRST_PASS_BYTES, FIRST_PASS_PACK_COUNT)),
             recheck_start: 0,
             verified_heights: RangeSet::new(),
+            finding_count: 0,
         }
     }
 
@@ -96,19 +99,30 @@ impl ObjectScrubber {
         segment_count: usize,
         height: Height,
     ) -> Result<Option<Eviction>> {
-        let Some(heights) = self.log.list_evictable_heights(segment_count, height) else {
-            return Ok(None);
-        };
-        self.verified_heights = self.verified_heights.intersection(&heights).collect();
-        for range in heights.iter() {
-            while let Some(gap) = self.verified_heights.gaps(range).next() {
-                let (read_heights, _) = self.verify_pack(Height(gap.start))?;
-                self.verified_heights.insert(read_heights);
+        // Each repetition omits the segments from the pack that the previous one has found damaged.
+        loop {
+            let finding_count = self.history.get_finding_count();
+            if std::mem::replace(&mut self.finding_count, finding_count) != finding_count {
+                self.verified_heights.clear();
+            }
+            let Some(heights) = self.log.list_evictable_heights(segment_count, height) else {
+                return Ok(None);
+            };
+            self.verified_heights = self.verified_heights.intersection(&heights).collect();
+            for range in heights.iter() {
+                while let Some(gap) = self.verified_heights.gaps(range).next() {
+                    let (read_heights, _) = self.verify_pack(Height(gap.start))?;
+                    self.verified_heights.insert(read_heights);
+                }
+            }
+            if self.history.get_finding_count() == finding_count {
+                self.verified_heights = &self.verified_heights & &self.history.get_heights();
+                return Ok(Some(Eviction {
+                    verified_heights: self.verified_heights.clone(),
+                    height,
+                }));
             }
         }
-        let verified_heights =
-            self.verified_heights.intersection(&self.history.get_heights()).collect();
-        Ok(Some(Eviction { verified_heights, height }))
     }
 
     /// Records which blocks of the pack with `height` are intact. Returns its heights and its length.
