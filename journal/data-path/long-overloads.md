@@ -78,6 +78,19 @@ and 400,000. Batches wait 3 to 4 s in the queues of such an overload, and withou
 These runs also show the halving: after the first refusals, the same number of confirmations per block settled 50,000 trades/s instead of 250,000.
 
 A congestion now lasts 2 s after the streams last held one block. Once the surpluses exceed a third of the pool, a batch also follows its counterparties without congestion, and waits longer for a silent one.
+We compared that with a build of the second kind alternately on four cores of a busy machine, with `measure --network loopback --validators 1 --producers 3 --leaders 1 --participants 300 --parameter pending_quota=150000
+-- --rate 200000 --duration-s 30 --drain-timeout-s 1 --pattern PATTERN`. The two builds also differ in half an hour of other changes.
+
+| Pattern | Figure | Before | After |
+|---|---|---|---|
+| `hub` | Most unmatched confirmations | 667,000, 864,000, 821,000 | 74,000, 92,000, 96,000 |
+| | `quota_exceeded` | 196, 57,297, 383 | 0, 0, 0 |
+| | Settled trades/s | 27,000, 23,000, 20,000 | 48,000, 37,000, 54,000 |
+| `bursts` | Most unmatched confirmations | 780,000 | The table's limit of 1,000,000 |
+| | `quota_exceeded` | 0 | 161,578 |
+| | Settled trades/s | 32,000 | 69,000 |
+
+So an overload that consists of bursts still fills the pool. Its surpluses stayed under 100,000, because nearly all of its confirmations look withheld.
 
 ## Options that we only reasoned about
 
@@ -102,4 +115,5 @@ A congestion now lasts 2 s after the streams last held one block. Once the surpl
 - Batches without sequence numbers still race for the allowance. In the simulator's Zipf overload they reached 64,000 pending confirmations after 45 s, still rising, against a flat 40,000.
 - Producers count only the last 120 blocks. Older pending confirmations can fill the pool without their knowledge.
 - A burst between two members that have not traded lately looks withheld until half of the pool is in use. Even then each member without unmatched confirmations may send one batch, which
-  is full if its client has not been refused yet. Bursts of hundreds of different members during an overload can therefore still fill the pool.
+  is full if its client has not been refused yet. Bursts of hundreds of different members during an overload therefore still fill the pool, also because a member between two bursts counts as silent.
+  A producer could tell a counterparty with a backlog from one that withholds if clients reported the age of their oldest unsent trade.
