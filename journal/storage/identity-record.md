@@ -28,3 +28,5 @@ A bucket's header holds both its filter and the location of its entries, so a pa
 
 - The record's lag was limited to 30 min, as a constant. The soak's build has quarter-hours of 10 s and drops an entry after 40 s, so its archives would have denied settled trades. The limit is now two quarter-hours.
 - A restore from objects was assumed to be limited by the download of the checkpoint. The limit was the budget of 8 MB/s for serving peers: the archive is the only source, and five nodes got about 1 MB/s each. With 6 million identities the chain had not resumed after 46 s. Without the budget until the first new block, it resumed after 12.6 s on the same three cores.
+
+**A restore with 261 million identities** took 327 s until the first final block, in one run without link-time optimization: 77 s for the certificate, about 160 s for five snapshots from the archive, and about 90 s from a validator's last chunk to the first block, in which the validators build their indexes. Its source had uploaded 0.9 GB of blocks 115 s after its start, which includes building its own index. With 100 validators the archives would have to send 1.25 TB, so each node should then download the checkpoint from the bucket. That is not built.
