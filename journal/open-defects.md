@@ -16,7 +16,6 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | A silent statement | `slow_statement_shows_progress…` |
 | A delayed error of a read | `test_two_nodes_that_send_endless_responses…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
-| An archive's memory | `filter_of_an_archive_does_not_grow…`. [The soak](measurements/baseline-0.1.0.md#long-operation) reached 542 MiB with 37 GiB of data |
 | Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | `a_removed_node_gets_no_token_before…` |
@@ -45,6 +44,8 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | The simulator has no declarations of lost blocks and no disk limit, and never combines pruning with a restore | [Reading](storage/history-state-machine.md) |
 | The simulator sends no clearing action, and the model of the clearing property test has the same author as the rules | Reading |
 | Several simulator tests pass with their seed and miss their limit with some others: `client_core_spreads_a_load…` with `DATA_PATH_SEED=8`, `backups_of_an_overdue_slot_together…`, `burst_from_a_region_without_producers` and `saturated_streams_of_unnumbered…` | Changes that only shifted the random stream |
+| Seed 22023865 of `791ac139` reports a missed slot under a leader that withholds its proposals. The checker does not record that leader's term, because a power loss had erased a higher one | Its trace. The checker is unchanged |
+| The soak kills, pauses and erases nodes less often than before it had changes of the nodes, and its disk check omits `identities/`. No test covers the Python client's use of descriptors | A review by a model |
 | No test on real processes has the 300 validators of a [large network](../docs/internals/large-networks.md), and none runs `measure-devnet` | Reading |
 | No fuzz target passes the signatures of manifests and acknowledgements, or reads the objects of checkpoints and indexes | [Fuzzing](reviews/fuzzing-new-formats.md) |
 
@@ -66,10 +67,12 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
 | With 22 validators on one core at 5,000 trades/s, the first node is active 26 to over 40 s after a pause of 12 s, against 9 to 28 s in `d178784`. The [loss of its sessions](data-path/dead-lanes.md) is the likely cause | Runs by a tester (a model) |
 | After all producers restart, 2,000 members on eight cores need 10 s to return to a p99 of 1 s. One `bench` with that many needs over 16,000 descriptors | [One machine](clients/handshakes.md) |
-| After 33 two-core validators are killed at 40,000 trades/s, p99 stays between 1.1 and 2.9 s. At 100,000 trades/s a validator needs over 512 MiB | [Separate machines](measurements/separate-machines.md) |
+| After 33 validators were killed at 100,000 trades/s, two of three runs stalled for 6 and 19 s. A survivor with under one core made no progress in catching up for up to 17 s while it received the streams. A validator needs 602 MiB at that rate | [Separate machines](measurements/bare-quorum.md#the-two-stalls) |
 | On links of 5 Mbit/s, an emptied validator fetches an answer up to four times. A snapshot with 180 million identities has 8.6 GB, so it cannot arrive in 25 s | [Simulator and computation](data-path/catch-up-under-load.md) |
 | In an overload on one core, goodput is below the rate that the same validators sustain | [One machine](data-path/matching.md) |
-| After a release activates, trades wait 3 to 5 s beyond the gap | [Emulated network](protocol/releases.md) |
+| After a release activates, trades wait about 1.2 s beyond the gap | [Simulator](clients/overtaken-batches.md). Real processes waited 3 to 5 s before that change |
+| An overload made of bursts fills the pool, because bursts look like withheld trades. Producers have no exact check against the ledger's pool | [One machine](data-path/long-overloads.md) |
+| With about 430,000 unmatched confirmations, pacing lets about 25,000 trades/s pass while no thread is busy | [Separate machines](measurements/highest-rate.md) |
 
 ## Members and storage
 
@@ -77,6 +80,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 |---|---|
 | On archives and producers, the first read of a block that the member index has not reached is as slow as a scan | [Loopback](storage/member-index.md#costs) |
 | A copy-on-write file system or flash storage keeps overwritten keys | [Reading](reviews/assumption-audit.md#remaining-limits) |
+| A lookup of an expired trade takes 5.3 ms instead of 3.0 on an archive with ten times the history. No store with real latency, and not AWS, has been tested | [Synthetic history](storage/identity-record.md) |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](storage/soak.md#what-the-soak-found) |
 | `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](reviews/promise-audit.md) |
 | An emptied archive that is 150 ms from the other fetches 5 blocks/s at 3,000 trades/s, so it may not catch up at a much higher load | [One run](bugs/archive-asks-pruned-peers.md) |
