@@ -138,6 +138,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A validator's CPU time per trade](measurements/cpu-per-trade.md)
 - [Moving the measurement scripts into `hinterland-scenarios`](measurements/scripts-into-scenarios.md)
 - [1,000 validators on 50 machines](measurements/thousand-validators-on-50-machines.md)
+- [The highest rate on separate machines](measurements/highest-rate.md)
 
 ## Findings of tests and reviews
 
