@@ -73,6 +73,8 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | After a release activates, trades wait about 1.2 s beyond the gap | [Simulator](clients/overtaken-batches.md). Real processes waited 3 to 5 s before that change |
 | An overload made of bursts fills the pool, because bursts look like withheld trades. Producers have no exact check against the ledger's pool | [One machine](data-path/long-overloads.md) |
 | With about 430,000 unmatched confirmations, pacing lets about 25,000 trades/s pass while no thread is busy | [Separate machines](measurements/highest-rate.md) |
+| Two files of 1,000,000 trades in opposite order once ended with `quota_exceeded` and `unknown`, on two cores that a compiler shared. They settled with CPU priority. The same lock of pacing is a suspect | One of two runs of `2ce0b7b` |
+| After a fork, emptying an archive's data directory may leave the abandoned branch in its bucket. `status` can pass while a copied bucket lacks packs older than the newest 256. After over 10,000 late expiries, an archive may miss `expired` results for a minute | Reading by a tester (a model) |
 
 ## Members and storage
 

@@ -38,6 +38,7 @@ The rows of 500,000 and 600,000 on the first chain inherit the pending confirmat
 2. **A cold start leaves a backlog of several seconds,** which a run this short does not drain. At 600,000 trades/s the latency stopped rising after 13 s, so the chain then settled about the offered rate.
 3. **Pacing can lock at a low rate.** In the second row, builds of large blocks timed out, the term changed, and the unmatched confirmations rose from 210,000 to 430,000 within 15 s. The streams' backlog then fell to under 10,000, and blocks held about 12,000 trades,
    while 4 MB waited in a producer's queue and no thread was busy. It did not recover before the load ended. We infer that the batches which would match the pending confirmations were held behind ones that would add to them, and have not confirmed that.
+   By the code, `counts_withheld` holds a batch without any timeout once half of the pool is in use, and a trickle of batches keeps each counterparty counted as active.
 
 The third point breaks the aim that goodput never falls as the offered load rises. It is the first thing to fix, with an exact check against the ledger's pool as the candidate.
 An earlier build had a p99 of 1.3 s at 250,000 trades/s with `agent` signing, which needs no pacing, so these runs do not show whether the network has become faster or slower at such rates.
