@@ -133,6 +133,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The figures of release 0.1.0](measurements/baseline-0.1.0.md)
 - [The first baseline](measurements/baseline-first.md)
 - [The capacity targets on one machine](measurements/capacity-targets.md)
+- [The capacity targets on one machine, again](measurements/capacity-targets-again.md)
 - [The capacity work on separate machines](measurements/separate-machines.md)
 - [Where the time goes after f failures](measurements/bare-quorum.md)
 - [A validator's CPU time per trade](measurements/cpu-per-trade.md)
