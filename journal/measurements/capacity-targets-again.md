@@ -63,3 +63,14 @@ The vCPU waited 52 s for the host during the four runs that included `high-rate`
 2. Find the highest rate that holds 1.5 s. The best evidence on this build is the 240,000/s of `one-core-paused`.
 3. Repeat the first series on an undisturbed host, also with `MIMALLOC_ALLOW_THP=0`.
 4. Run what was left out: `members`, `members-paused`, `high-rate-doubled`, `members-backlog-hub`, and the bursts in which a producer or validators fail.
+
+## Whether one commit causes the low goodput
+
+We suspected `ceb41bd`, which keeps pacing on through the dips of a backlog. `one-core-overload` ran alternately on `add98d7` and on that build with the commit reverted, both without link-time optimization, on a third instance.
+
+| Build | Settled trades/s | `quota_exceeded` | Seconds that the vCPU waited for the host |
+|---|---|---|---|
+| `add98d7` | 70,000, 270,000, 232,000 | 16,008, 0, 0 | 0.4, 40, 76 |
+| Reverted | 110,000, 84,000, 98,000 | 76,449, 0, 0 | 2.4, 678, 526 |
+
+The low rate is a mode that a run enters or avoids: the same build had it in four of six runs. The host starved two runs of the reverted build. Its one undisturbed run was slow too, with changes of the term, so reverting is not shown to help, and we did not.
