@@ -45,7 +45,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | The simulator sends no clearing action, and the model of the clearing property test has the same author as the rules | Reading |
 | Several simulator tests pass with their seed and miss their limit with some others: `client_core_spreads_a_load…` with `DATA_PATH_SEED=8`, `backups_of_an_overdue_slot_together…`, `burst_from_a_region_without_producers` and `saturated_streams_of_unnumbered…` | Changes that only shifted the random stream |
 | Seed 22023865 of `791ac139` reports a missed slot under a leader that withholds its proposals. The checker does not record that leader's term, because a power loss had erased a higher one | Its trace. The checker is unchanged |
-| The soak kills, pauses and erases nodes less often than before it had changes of the nodes, and its disk check omits `identities/`. No test covers the Python client's use of descriptors | A review by a model |
+| The soak kills, pauses and erases nodes less often than before it had changes of the nodes, and its disk check omits `identities/` | A review by a model |
 | No test on real processes has the 300 validators of a [large network](../docs/internals/large-networks.md), and none runs `measure-devnet` | Reading |
 | No fuzz target passes the signatures of manifests and acknowledgements, or reads the objects of checkpoints and indexes | [Fuzzing](reviews/fuzzing-new-formats.md) |
 

@@ -6,4 +6,7 @@ A connection that fails for lack of descriptors now closes the idle connections 
 
 Cost: after such a failure, the other clients of the process must connect again.
 
-Test: `test_idle_clients_release_their_descriptors_when_the_process_has_none`.
+The [binding of the Rust client](../clients/python-binding.md) replaced this. It [limits idle connections](many-clients-exhaust-descriptors.md) in advance, but the runtime of each client holds four descriptors.
+With a limit of 128, a tester (a model) could connect 24 clients, where the earlier client had no bound.
+
+Test: `share_low_descriptor_limit`.

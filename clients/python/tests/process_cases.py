@@ -5,12 +5,14 @@ import atexit
 import gc
 import multiprocessing
 import os
+import resource
 import signal
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
@@ -66,6 +68,33 @@ def drop_clients(devnet):
     gc.collect()
     while any(count > max_count for count, max_count in zip(count_resources(), max_counts, strict=True)):
         time.sleep(0.01)
+
+
+def share_low_descriptor_limit(devnet):
+    """A client needs 4 descriptors. The limit is too low for each to also keep connections to 3 or 4 validators."""
+    client_count, descriptor_limit = 40, 270
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with ExitStack() as stack:
+        clients = [stack.enter_context(devnet.create_client("exchange")) for _ in range(client_count)]
+        for client in clients:
+            assert client.get_account().participant == "exchange"
+        settle_trade(clients[-1], create_trade())
+
+
+def reuse_descriptors_after_close(devnet):
+    """The application's files get the descriptors of a closed client, whose requests a paused node then answers."""
+    with ExitStack() as stack:
+        with devnet.pause_nodes("validator-3"):
+            with devnet.create_client("exchange") as client:
+                settle_trade(client, create_trade())
+                client.synchronize_height()
+                descriptor_count = len(os.listdir("/proc/self/fd"))
+            files = [stack.enter_context(tempfile.TemporaryFile(buffering=0)) for _ in range(descriptor_count)]
+            for file in files:
+                os.pwrite(file.fileno(), b"receipts", 0)
+        with devnet.create_client("exchange") as client:
+            settle_trade(client, create_trade())
+        assert {(file.tell(), file.read()) for file in files} == {(0, b"receipts")}
 
 
 def fork_busy_client(devnet):

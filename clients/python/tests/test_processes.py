@@ -1,4 +1,4 @@
-"""Threads, `fork`, process pools, Ctrl-C and the interpreter's exit, each in a process of its own."""
+"""Threads, descriptors, `fork`, process pools, Ctrl-C and the interpreter's exit, each in a process of its own."""
 
 import os
 import signal
@@ -34,6 +34,8 @@ def start_case(devnet, name):
         "share_client_between_threads",
         "close_during_calls",
         "drop_clients",
+        "share_low_descriptor_limit",
+        "reuse_descriptors_after_close",
         "fork_busy_client",
         "exit_forked_interpreter",
         "use_process_pools",
