@@ -372,3 +372,4 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [`withdraw` reported an earlier trade's result for a reused id](bugs/withdraw-reports-earlier-trade.md)
 - [`withdraw` waited once per trade](bugs/withdraw-timeout-per-trade.md)
 - [Four schedules with restores that failed](bugs/schedules-with-restores.md)
+- [Archives denied trades that had expired late](bugs/late-expiries-unknown.md)

@@ -21,9 +21,9 @@ pub use self::recorder::IdentityRecorder;
 use crate::error::{ApiError, ApiResult};
 use crate::state::ServerState;
 
-/// The ledger retains a result for at least 1 h after the expiry slot of the block before it. An
-/// [`IdentityRecord`] whose expiry slot lags by less than this therefore lacks no result that the trade
-/// index has dropped. The ledger also refuses the identities that a node with this lag has not seen yet.
+/// The ledger retains a result for at least 1 h after the completed expiry slot of any earlier block. If that
+/// slot of an [`IdentityRecord`] is at most this far behind a view's expiry slot, the record lacks no result that
+/// the trade index has dropped. The ledger also refuses the identities that a node with this lag has not seen yet.
 const MAX_LAG: Duration = Duration::from_millis(2 * QuarterHour::LENGTH_MS);
 
 impl ServerState {

@@ -143,9 +143,12 @@ impl ServerState {
         get_height(&self.view.borrow())
     }
 
-    /// Returns the height and the expiry slot of the published view, or `None` before [`Self::restore`].
+    /// Returns the height and the completed expiry slot of the published view, or `None` before [`Self::restore`].
     pub fn get_expiry_position(&self) -> Option<(Height, Slot)> {
-        self.view.borrow().as_ref().map(|view| (view.block().height, view.get_expiry_slot()))
+        self.view
+            .borrow()
+            .as_ref()
+            .map(|view| (view.block().height, view.get_completed_expiry_slot()))
     }
 
     pub fn has_open_feed(&self) -> bool {

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use hinterland_types::{
     Account, AccountLeaf, AccountProof, Amount, Batch, BlockRef, Chain, Confirmation, Directory,
     DirectoryProof, Height, IdentityDigest, IndexEntry, Name, Position, ResultLocation,
-    RulesVersion, SettingsProof, Slot, TradeIdentity, TradeIndex, TransactionId,
+    RulesVersion, SettingsProof, Slot, Timestamp, TradeIdentity, TradeIndex, TransactionId,
 };
 
+use crate::cutoffs::Cutoffs;
 use crate::records::get_transaction_key;
 use crate::state::{AccountEntry, State};
 
@@ -39,6 +40,21 @@ impl LedgerView {
     /// Returns the slot that decided expiry and retention in the block. In a hold it precedes the outage.
     pub fn get_expiry_slot(&self) -> Slot {
         self.state.expiry_hold.map_or(self.block.slot, |hold| hold.slot)
+    }
+
+    /// Returns the slot up to which expiry is complete, so every result of a later block is retained until at
+    /// least 1 h after it. While confirmations are overdue, that is the earliest of their gates.
+    pub fn get_completed_expiry_slot(&self) -> Slot {
+        let first_unexpired = self.get_cutoffs().first_unexpired;
+        let overdue = self.state.pending.find_earliest_delivery().filter(|&d| d < first_unexpired);
+        overdue.map_or(self.get_expiry_slot(), |delivery| {
+            let gate_closure_ms = u64::from(self.chain.parameters().gate_closure_min) * 60_000;
+            self.chain.get_slot_at(Timestamp(delivery.start().0.saturating_sub(gate_closure_ms)))
+        })
+    }
+
+    pub(crate) fn get_cutoffs(&self) -> Cutoffs {
+        Cutoffs::with_hold(&self.chain, self.directory(), self.block.slot, self.state.expiry_hold)
     }
 
     /// The directory under which the next block executes.

@@ -100,7 +100,7 @@ impl IdentityRecorder {
         record.remove_blocks_from(height)
     }
 
-    /// `published` has the height and the expiry slot of the current view.
+    /// `published` has the height and the completed expiry slot of the current view.
     fn advance_record(
         &self,
         record: &IdentityRecord,

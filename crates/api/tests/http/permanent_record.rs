@@ -102,6 +102,28 @@ async fn result_that_expires_after_an_outage_is_recorded_before_the_next_answer(
 }
 
 #[tokio::test]
+async fn lookup_is_refused_until_the_last_of_several_blocks_of_late_expiries_is_recorded() {
+    let mut server = start_server(0).await;
+    let directory = tempfile::tempdir().unwrap();
+    let recorder = server.api.create_recorder(directory.path());
+    let create_trade = |index| server.fixture.create_trade(&format!("early-{index}"), 0, 1);
+    let trades = Vec::from_iter((0..MAX_EXPIRIES_PER_BLOCK).map(create_trade));
+    for trades in trades.chunks(MAX_BATCH_CONFIRMATIONS) {
+        let batch = server.sign_batch("utility-000", trades.to_vec());
+        server.finalize_block(&[batch]);
+    }
+    let last_height = server.confirm_trade("utility-000", "last").header().height.0;
+    pass_retention(&mut server, "last");
+    run_recorder(&recorder);
+    server.finalize_block(&[]);
+    let answer = look_up(&server, "exchange", &["last"]).await;
+    answer.assert_error(503, "storage_unavailable", "only up to height");
+    run_recorder(&recorder);
+    let heights = list_heights(&server, "exchange", &["early-0", "last"]).await;
+    assert_eq!(heights, [last_height + 1, last_height + 2]);
+}
+
+#[tokio::test]
 async fn record_does_not_skip_a_block_that_is_still_missing() {
     let mut server = start_server(0).await;
     let batch = server.sign_batch("exchange", vec![server.fixture.create_trade("a", 0, 1)]);

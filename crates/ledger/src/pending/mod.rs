@@ -85,6 +85,10 @@ impl PendingSet {
         })
     }
 
+    pub fn find_earliest_delivery(&self) -> Option<QuarterHour> {
+        self.trie.min_expiry().try_into().ok().map(QuarterHour)
+    }
+
     /// Returns the first `limit` confirmations, in order of execution, whose delivery is before
     /// `first_open`.
     pub fn list_expired(

@@ -6,7 +6,6 @@ use hinterland_types::{Hash, IndexEntry, QuarterHour, encode};
 use super::chunk::split_entries;
 use super::{ChunkRoots, FORMAT_VERSION, IndexChunk, Manifest, ManifestAccount};
 use crate::LedgerView;
-use crate::cutoffs::Cutoffs;
 use crate::trie::{Entry, Trie};
 
 /// The weight of a group of pending confirmations is its length, at most 129 KiB.
@@ -102,13 +101,7 @@ impl LedgerView {
     /// Returns the earliest delivery whose entries a node at this view keeps. It keeps one more
     /// quarter-hour than the rules read, for views and snapshots of earlier heights.
     pub fn get_oldest_retained(&self) -> QuarterHour {
-        let cutoffs = Cutoffs::with_hold(
-            &self.chain,
-            &self.state.directory,
-            self.block.slot,
-            self.state.expiry_hold,
-        );
-        QuarterHour(cutoffs.oldest_result.0.saturating_sub(1))
+        QuarterHour(self.get_cutoffs().oldest_result.0.saturating_sub(1))
     }
 }
 
