@@ -18,6 +18,7 @@
 | The reference held only numbers. After a restore, two admissions in another order gave one member's payment to the other | Its tag is a digest of the chain id, the cycle's id and the member's name. With the epoch instead, every reference of a repeated cycle would change, although the members have already paid with them |
 | An entry that listed one of its two transactions was booked in full to that member | Such an entry is unmatched, and so is one whose only transaction has another amount |
 | Two unmatched transactions of one entry had one reference, so the second was `already_recorded` | The suffix is the amount and a count. A digest of the texts could differ between a notification and a statement, and book the payment twice |
+| The suffix was the amount while a transaction was unmatched, and its obligation afterwards. One that was recorded by hand before its cycle was closed again was booked twice | The suffix follows from the quoted reference, whether or not the chain knows it |
 
 ## Checks
 

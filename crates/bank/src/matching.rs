@@ -33,39 +33,19 @@ impl ObligationIndex<'_> {
     /// Returns the payment of each of one file's `transactions`, or else why it has none.
     pub fn match_transactions(
         &self,
-        transactions: Vec<BankTransaction>,
+        mut transactions: Vec<BankTransaction>,
     ) -> Vec<Result<PaymentRow, UnmatchedTransaction>> {
-        let mut occurrence_counts = HashMap::new();
-        let mut results = Vec::new();
-        for mut transaction in transactions {
-            let obligation = self.find_obligation(&transaction);
-            if transaction.shares_reference
-                && let Some(reference) = &mut transaction.bank_reference
-            {
-                // Unlike an index, the suffix does not depend on the order of the entry's transactions.
-                *reference += &match obligation {
-                    Ok((ObligationReference { cycle_number, participant_index, .. }, ..)) => {
-                        format!("/{cycle_number}-{participant_index}")
-                    }
-                    Err(_) => format!("/{}", format_amount(transaction.amount)),
-                };
-                let key = (transaction.entry_number, reference.clone());
-                let count =
-                    occurrence_counts.entry(key).and_modify(|count| *count += 1).or_insert(1);
-                *reference += &format!("-{count}");
-            }
-            let row = obligation
-                .and_then(|(_, participant, cycle)| create_row(&transaction, participant, cycle));
-            results.push(row.map_err(|reason| UnmatchedTransaction { transaction, reason }));
-        }
-        results
+        add_reference_suffixes(&mut transactions);
+        let match_transaction = |transaction| {
+            self.find_obligation(&transaction)
+                .and_then(|(participant, cycle)| create_row(&transaction, participant, cycle))
+                .map_err(|reason| UnmatchedTransaction { transaction, reason })
+        };
+        transactions.into_iter().map(match_transaction).collect()
     }
 
-    /// Returns the reference that `transaction` quotes, with its participant and its cycle.
-    fn find_obligation(
-        &self,
-        transaction: &BankTransaction,
-    ) -> Result<(ObligationReference, Name, Name), String> {
+    /// Returns the participant and the cycle of the reference that `transaction` quotes.
+    fn find_obligation(&self, transaction: &BankTransaction) -> Result<(Name, Name), String> {
         let BankTransaction { exclusion, currency, texts, .. } = transaction;
         if let Some(exclusion) = exclusion {
             return Err(exclusion.clone());
@@ -73,13 +53,7 @@ impl ObligationIndex<'_> {
         if *currency != self.currency.to_string() {
             return Err(format!("its currency is {currency}, not {}", self.currency));
         }
-        let mut references = Vec::from_iter(texts.iter().flat_map(|text| list_references(text)));
-        references.dedup();
-        let reference = match references[..] {
-            [] => return Err("it quotes no valid reference of an obligation".into()),
-            [reference] => reference,
-            _ => return Err("it quotes the references of several obligations".into()),
-        };
+        let reference = find_quoted_reference(texts)?;
         let participant = self.participants.get(reference.participant_index as usize);
         let cycle = self.cycles.get((reference.cycle_number as usize).wrapping_sub(1));
         let is_named = |&(&participant, cycle): &(&Name, &Cycle)| {
@@ -88,11 +62,41 @@ impl ObligationIndex<'_> {
             ObligationReference::new(self.chain_id, cycle, participant) == reference
         };
         match participant.zip(cycle).filter(is_named) {
-            Some((&participant, cycle)) => Ok((reference, participant, cycle.cycle)),
+            Some((&participant, cycle)) => Ok((participant, cycle.cycle)),
             None => Err(format!(
                 "reference {reference} is not of this chain, or is from before a restore"
             )),
         }
+    }
+}
+
+/// Makes the references of an entry's transactions distinct. A suffix depends neither on the chain
+/// nor on the order of the transactions, so one that was recorded by hand keeps it once it matches.
+fn add_reference_suffixes(transactions: &mut [BankTransaction]) {
+    let mut sharing = Vec::from_iter(transactions.iter_mut().filter(|part| part.shares_reference));
+    sharing.sort_by_key(|part| {
+        (part.direction.get_cash_change(part.amount), part.exclusion.is_some())
+    });
+    let mut occurrence_counts = HashMap::new();
+    for BankTransaction { entry_number, bank_reference, amount, texts, .. } in sharing {
+        let Some(reference) = bank_reference else { continue };
+        *reference += &match find_quoted_reference(texts) {
+            Ok(quoted) => format!("/{}-{}", quoted.cycle_number, quoted.participant_index),
+            Err(_) => format!("/{}", format_amount(*amount)),
+        };
+        let count = occurrence_counts.entry((*entry_number, reference.clone())).or_insert(0);
+        *count += 1;
+        *reference += &format!("-{count}");
+    }
+}
+
+fn find_quoted_reference(texts: &[String]) -> Result<ObligationReference, &'static str> {
+    let mut references = Vec::from_iter(texts.iter().flat_map(|text| list_references(text)));
+    references.dedup();
+    match references[..] {
+        [] => Err("it quotes no valid reference of an obligation"),
+        [reference] => Ok(reference),
+        _ => Err("it quotes the references of several obligations"),
     }
 }
 

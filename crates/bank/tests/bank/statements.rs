@@ -155,6 +155,39 @@ fn transactions_of_one_entry_get_references_that_do_not_depend_on_their_order() 
 }
 
 #[test]
+fn transaction_has_one_reference_whether_or_not_it_matches() {
+    let list_references = |text: &str, cycles: &[Cycle]| {
+        let participants = &[0, 1].map(get_utility_name);
+        let index = ObligationIndex {
+            chain_id: CHAIN_ID,
+            currency: Currency::default(),
+            participants,
+            cycles,
+        };
+        Vec::from_iter(index.match_transactions(parse_text(text).unwrap()).into_iter().map(
+            |result| {
+                result.map_or_else(
+                    |item| item.transaction.bank_reference.unwrap(),
+                    |row| row.reference.to_string(),
+                )
+            },
+        ))
+    };
+    let mut parts = [(8, 0), (2, 1), (1, 1)].map(|(amount, index)| {
+        format!("<Amt Ccy='EUR'>{amount}</Amt>{}", create_remittance(get_reference(index)))
+    });
+    let mut expected = ["B1/1-0-1", "B1/1-1-2", "B1/1-1-1"];
+    for _ in 0..2 {
+        let text = wrap_entries(&create_entry("11", &parts));
+        assert_eq!(list_references(&text, &[create_cycle()]), expected);
+        assert_eq!(list_references(&text, &[]), expected);
+        assert_eq!(list_references(&text.replace("BOOK", "PDNG"), &[create_cycle()]), expected);
+        parts.reverse();
+        expected.reverse();
+    }
+}
+
+#[test]
 fn bad_file_gets_an_error_that_names_the_entry() {
     let valid = create_entry("1", &[]);
     let nested = format!("{}{}", "<a>".repeat(100_000), "</a>".repeat(100_000));
