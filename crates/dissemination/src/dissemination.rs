@@ -160,6 +160,9 @@ impl Dissemination {
         ) {
             fetcher.schedule_pass();
         }
+        if let (DataMessage::Manifest(manifest), Role::Producer) = (&message, sender.role) {
+            context.lags.record_manifest(manifest);
+        }
         match message {
             DataMessage::Chunk(..)
             | DataMessage::Announcement(_)
@@ -358,6 +361,11 @@ impl Dissemination {
 
     pub fn lag(&self) -> Lag {
         self.context.lags.own_lag
+    }
+
+    /// Returns about the greatest `confirmation_count` of the latest blocks, whether or not they were assembled.
+    pub fn get_announced_block_size(&self) -> u32 {
+        self.context.lags.announced_block_size
     }
 
     /// Records that the replay of a valid block took `duration`.

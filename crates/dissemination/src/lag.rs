@@ -10,6 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::NodeId;
 use hinterland_types::clock::Instant;
 
+use crate::Manifest;
+
 const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 const NOTICE_LIFETIME: Duration = Duration::from_millis(1_500);
 
@@ -27,6 +29,9 @@ pub enum Lag {
 #[derive(Default)]
 pub(crate) struct LagTracker {
     pub own_lag: Lag,
+    /// About the greatest `confirmation_count` of the latest manifests. A faulty producer can raise it,
+    /// which only makes a lagging node leave the streams sooner.
+    pub announced_block_size: u32,
     /// The lag of this node's latest notice, and when that is repeated.
     sent: (Lag, Instant),
     /// The lagging peers, and when their notices expire.
@@ -36,6 +41,12 @@ pub(crate) struct LagTracker {
 impl LagTracker {
     pub fn get_peer_lag(&self, peer: NodeId) -> Lag {
         self.peers.get(&peer).map_or(Lag::None, |&(lag, _)| lag)
+    }
+
+    /// The size decays by a quarter per manifest, so that one small block does not reset it.
+    pub fn record_manifest(&mut self, manifest: &Manifest) {
+        let size = manifest.header.header.confirmation_count;
+        self.announced_block_size = size.max(self.announced_block_size / 4 * 3);
     }
 
     pub fn handle_notice(&mut self, now: Instant, peer: NodeId, lag: Lag) {

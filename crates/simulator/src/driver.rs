@@ -16,6 +16,7 @@ use crate::cluster::Cluster;
 use crate::disk::Record;
 use crate::history::{IDLE_POLL_INTERVAL, STATEMENT_INTERVAL};
 use crate::host::{Input, Process};
+use crate::processor::Thread;
 
 const MAX_TASK_OVERHEAD: Duration = Duration::from_millis(1);
 const EXECUTION_TIME_PER_CONFIRMATION: Duration = Duration::from_micros(2);
@@ -71,6 +72,7 @@ impl Cluster {
             timer_at: None,
             immediate_tick_count: 0,
             executor_busy_until: now,
+            processor: None,
             slow_replays: Vec::new(),
             disk_busy_until: now,
             published_height,
@@ -154,6 +156,10 @@ impl Cluster {
                 let id = host.id;
                 self.kill_process(id);
                 self.restore_process(id);
+                None
+            }
+            Input::TimeSlice => {
+                self.run_time_slice(index);
                 None
             }
             Input::PollHistory => self.poll_history(index)?,
@@ -316,6 +322,8 @@ impl Cluster {
         process.executor.set_min_parallel_size(usize::MAX);
         let started_at = process.executor_busy_until.max(now);
         if task.is_concurrent() {
+            let thread =
+                if task.is_background() { Thread::BackgroundWorker } else { Thread::Worker };
             let mut fork = Box::new(process.executor.fork());
             let Some(TaskOutput::Report(report)) = fork.run_task(task) else {
                 unreachable!("a concurrent task has a report")
@@ -329,7 +337,7 @@ impl Cluster {
             if duration > MAX_REPLAY_TIME && self.config.overrunning_validators.contains(&node) {
                 process.slow_replays.extend(replayed.map(|h| (h.compute_id(), finished_at)));
             }
-            return self.schedule_input(finished_at, index, Input::Forked(fork, report));
+            return self.schedule_job(finished_at, index, thread, Input::Forked(fork, report));
         }
         let finished_at = started_at + overhead;
         process.executor_busy_until = finished_at;
@@ -340,7 +348,7 @@ impl Cluster {
             }
             None => return,
         };
-        self.schedule_input(finished_at, index, input);
+        self.schedule_job(finished_at, index, Thread::Executor, input);
     }
 
     fn send_answer(&mut self, index: usize, peer: NodeId, answer: &Message) {

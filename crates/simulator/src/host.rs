@@ -14,6 +14,7 @@ use hinterland_types::{BlockId, Chain, Height, NodeId, Release, Timestamp};
 
 use crate::checker::MAX_BLOCK_TIME;
 use crate::disk::Disk;
+use crate::processor::Processor;
 use crate::readiness::Readiness;
 use crate::snapshots::{Checkpoint, Journal};
 
@@ -57,6 +58,7 @@ pub enum Input {
     /// The staged binary replaces the process.
     SwitchRelease,
     PollHistory,
+    TimeSlice,
     /// An archive has checked its blocks, and states their height.
     Scrub,
 }
@@ -77,6 +79,7 @@ pub struct Process {
     /// The number of consecutive ticks that have asked for another tick at once.
     pub immediate_tick_count: u32,
     pub executor_busy_until: Duration,
+    pub(crate) processor: Option<Processor>,
     /// An overrunning validator's replays of over `MAX_REPLAY_TIME`, each with its end time.
     pub slow_replays: Vec<(BlockId, Duration)>,
     pub disk_busy_until: Duration,
@@ -151,7 +154,8 @@ impl Host {
     /// Returns since when the node has been honest and responsive, with a correct clock, the latest restore
     /// and its epoch's release.
     pub fn get_available_since(&self) -> Option<Duration> {
-        let is_slow = matches!(self.fault, Some(Fault::Slow(delay)) if delay > MAX_BLOCK_TIME);
+        let is_slow = matches!(self.fault, Some(Fault::Slow(delay)) if delay > MAX_BLOCK_TIME)
+            || self.process.as_ref().is_some_and(|process| process.processor.is_some());
         (self.is_honest
             && !self.lacks_restore
             && self

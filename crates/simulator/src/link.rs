@@ -19,7 +19,7 @@ use crate::{Bandwidth, HostId};
 const MIN_TURN_BYTES: usize = 8 * 1024;
 /// A longer frame takes several turns.
 const MAX_TURN_BYTES: usize = 16 * 1024;
-const MAX_STREAM_FRAME_AGE: Duration = Duration::from_secs(1);
+pub(crate) const MAX_STREAM_FRAME_AGE: Duration = Duration::from_secs(1);
 const MAX_STREAM_FLOW_BYTES: usize = 8 << 20;
 const PACKET_BYTES: usize = 1_448;
 /// The loss of a packet among fewer is noticed only by a timeout.

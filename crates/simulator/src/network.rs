@@ -278,7 +278,7 @@ impl Cluster {
                 if endpoint.is_open && endpoint.generation == generation {
                     let event =
                         Event::MessageReceived { sender: self.hosts[sender].id.node, message };
-                    self.handle_input(recipient, Input::Event(event))?;
+                    self.receive_message(recipient, event)?;
                 }
             }
             NetworkEvent::Turn(route) => self.start_turn(route),

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use hinterland_dissemination::BlockKey;
 use hinterland_ledger::{BlockTemplate, ExecutionError};
-use hinterland_types::{Batch, Block, BlockRef, Evidence, FinalityProof, QuorumCertificate};
+use hinterland_types::{
+    Batch, Block, BlockRef, Evidence, FinalityProof, NodeId, QuorumCertificate,
+};
 
 use super::Replica;
 use super::block_tree::{BlockState, Branch, Entry, get_key};
@@ -61,6 +63,7 @@ impl Replica {
         self.tree.finalize_block(&block);
         self.store_descendants(context, &proof);
         self.finalized_block_size = block.header().confirmation_count;
+        self.finalized_at = context.now.monotonic;
         context.emit(Action::Execute(Task::Finalize(proof)));
         context.data.handle_final_block(&block);
         self.new_final_blocks.push(block);
@@ -151,9 +154,7 @@ impl Replica {
                 }
             }
             ExecutionReport::Applied { block, result } => {
-                let (sender, proof) = self.applying.take().expect("a write set was being applied");
-                let interval = context.chain.parameters().block_interval();
-                self.catch_up.priority.finish_block(context.now.monotonic, interval);
+                let (sender, proof) = self.finish_applying(context);
                 self.tree.insert_block(block.clone());
                 if let Err(error) = result {
                     self.catch_up.reject_blocks(context, &self.get_position(), sender, error);
@@ -166,11 +167,18 @@ impl Replica {
                 self.drafts.record_result(context, draft, result.as_deref().ok());
             }
             ExecutionReport::Undecodable { reason } => {
-                let (sender, _) = self.applying.take().expect("a write set was being applied");
+                let (sender, _) = self.finish_applying(context);
                 self.catch_up.reject_blocks(context, &self.get_position(), sender, reason);
             }
             ExecutionReport::Built { .. } => {}
         }
+    }
+
+    /// Returns the sender and the proof of the write set whose task has ended.
+    fn finish_applying(&mut self, context: &Context) -> (NodeId, FinalityProof) {
+        let interval = context.chain.parameters().block_interval();
+        self.catch_up.priority.finish_block(context.now.monotonic, interval);
+        self.applying.take().expect("a write set was being applied")
     }
 
     /// Fetches and replays the certified blocks at once. The proposed block, the blocks of `demand`
@@ -270,7 +278,11 @@ impl Replica {
             if !self.tree.is_invalid(block) {
                 self.applying = Some((sender, synced.proof.clone()));
                 let held_block = self.tree.find_block(block).cloned();
+                // The other threads of a node whose replay is slow, or still runs, would starve the task.
+                let is_slow =
+                    self.catch_up.is_replay_slow() || self.tasks.iter_blocks().next().is_some();
                 let is_background = self.catch_up.priority.start_block(context.now.monotonic)
+                    && !is_slow
                     && self.is_chain_advancing(context);
                 context.emit(Action::Execute(Task::Apply { synced, held_block, is_background }));
             }

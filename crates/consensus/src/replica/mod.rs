@@ -76,6 +76,8 @@ pub(crate) struct Replica {
     new_final_blocks: Vec<Arc<Block>>,
     /// The `confirmation_count` of the finalized block.
     finalized_block_size: u32,
+    /// When this node finalized that block.
+    finalized_at: Instant,
     early_stored_height: Height,
     /// The final blocks up to this height have been passed to the store, or need not be.
     stored_final_height: Height,
@@ -136,6 +138,7 @@ impl Replica {
             applying: None,
             new_final_blocks: Vec::new(),
             finalized_block_size: 0,
+            finalized_at: now.monotonic,
             early_stored_height: Height(0),
             stored_final_height: Height(0),
             published_height: tree.finalized().height,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_dissemination::Lag;
-use hinterland_types::{Height, NodeId, Parameters, ProofError};
+use hinterland_types::{Height, NodeId, ProofError};
 
 use super::Replica;
 use super::block_tree::Branch;
@@ -89,26 +89,46 @@ impl Replica {
     /// a producer's pool consists of them, and a leader watches for late blocks.
     pub(super) fn report_lag(&self, context: &mut Context) {
         let ChainProgress { final_height, finalized, .. } = self.get_position();
-        let parameters = context.chain.parameters();
-        let divisor = if context.data.lag() == Lag::Long { 2 } else { 1 };
-        let is_long = || {
-            final_height.0 > finalized.height.0 + self.get_max_streamed_lag(parameters) / divisor
+        let previous = context.data.lag();
+        let divisor = if previous == Lag::Long { 2 } else { 1 };
+        // A node that the quorum waits for is fastest without the streams too. It returns to them once
+        // peers supply no block, because only the data path can fetch one that no node has published.
+        let lag = if !context.node.role.can_lead()
+            && final_height.0 > finalized.height.0 + self.get_max_streamed_lag(context) / divisor
+            && (self.is_chain_advancing(context) || self.is_finalizing(context))
+        {
+            Lag::Long
+        } else if self.is_left_behind(context) {
+            Lag::Short
+        } else {
+            Lag::None
         };
-        let is_left_behind = self.is_left_behind(context);
-        context.data.set_lag(match is_left_behind {
-            true if is_long() && !context.node.role.can_lead() => Lag::Long,
-            true => Lag::Short,
-            false => Lag::None,
-        });
+        if (lag == Lag::Long) != (previous == Lag::Long) {
+            let event = if lag == Lag::Long { "left the streams" } else { "rejoined the streams" };
+            tracing::info!(%final_height, finalized_height = %finalized.height, "{event}");
+        }
+        context.data.set_lag(lag);
+    }
+
+    /// Returns whether the node is applying a block, or has finalized one in the last second.
+    fn is_finalizing(&self, context: &mut Context) -> bool {
+        self.applying.is_some()
+            || !context.poll_deadline(self.finalized_at + context.timing.progress_poll_age)
     }
 
     /// Returns the lag in blocks beyond which the node leaves the streams.
-    fn get_max_streamed_lag(&self, parameters: &Parameters) -> u64 {
-        let sizes = self.tree.iter_entries().map(|entry| entry.block.header().confirmation_count);
-        let size = sizes.fold(self.finalized_block_size.max(1), u32::max);
+    fn get_max_streamed_lag(&self, context: &Context) -> u64 {
+        let parameters = context.chain.parameters();
+        let interval = parameters.block_interval();
+        let count_blocks = |lag: Duration| lag.div_duration_f64(interval) as u64;
+        // The streams take more of the processor than fetching their blocks.
+        if self.catch_up.priority.is_overloaded(context.now.monotonic, interval) {
+            return count_blocks(context.timing.max_active_lag).max(2 * MAX_FETCHED_LAG);
+        }
+        let size = self.finalized_block_size.max(context.data.get_announced_block_size()).max(1);
         let count_by_size = u64::from(parameters.max_block_size) * 3 / 2 / u64::from(size);
-        let count_by_time = MAX_STREAMED_LAG.div_duration_f64(parameters.block_interval()) as u64;
-        count_by_time.max(MIN_STREAMED_BLOCKS).min(count_by_size.max(MIN_STREAMED_LARGE_BLOCKS))
+        let count_by_time = count_blocks(MAX_STREAMED_LAG).max(MIN_STREAMED_BLOCKS);
+        count_by_time.min(count_by_size.max(MIN_STREAMED_LARGE_BLOCKS))
     }
 
     /// Continues the download of a snapshot. Returns whether the executor should wait for it.

@@ -12,7 +12,8 @@ const MAX_DEBT: Duration = Duration::from_secs(5);
 /// A thread at low priority may starve, so the following blocks make up for its delay at normal priority.
 #[derive(Default)]
 pub struct ApplyPriority {
-    started_at: Instant,
+    /// When the running task started.
+    started_at: Option<Instant>,
     /// How much longer the latest blocks have taken than `MIN_BLOCKS_PER_INTERVAL` allows.
     debt: Duration,
 }
@@ -20,13 +21,24 @@ pub struct ApplyPriority {
 impl ApplyPriority {
     /// Returns whether the block may be applied in the background.
     pub fn start_block(&mut self, now: Instant) -> bool {
-        self.started_at = now;
+        self.started_at = Some(now);
         self.debt.is_zero()
     }
 
     pub fn finish_block(&mut self, now: Instant, block_interval: Duration) {
-        let debt = self.debt + now.duration_since(self.started_at);
-        self.debt = debt.saturating_sub(block_interval / MIN_BLOCKS_PER_INTERVAL).min(MAX_DEBT);
+        self.debt = self.compute_debt(now, block_interval);
+        self.started_at = None;
+    }
+
+    /// Returns whether the debt, with the running task, exceeds `block_interval`. The processor then limits
+    /// the node, and not its link or its peers.
+    pub fn is_overloaded(&self, now: Instant, block_interval: Duration) -> bool {
+        self.debt.max(self.compute_debt(now, block_interval)) > block_interval
+    }
+
+    fn compute_debt(&self, now: Instant, block_interval: Duration) -> Duration {
+        let elapsed = self.started_at.map_or(Duration::ZERO, |at| now.duration_since(at));
+        (self.debt + elapsed).saturating_sub(block_interval / MIN_BLOCKS_PER_INTERVAL).min(MAX_DEBT)
     }
 }
 
