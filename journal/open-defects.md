@@ -86,7 +86,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | A lookup of an expired trade takes 5.3 ms instead of 3.0 on an archive with ten times the history. No store with real latency, and not AWS, has been tested | [Synthetic history](storage/identity-record.md) |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](storage/soak.md#what-the-soak-found) |
 | `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](reviews/promise-audit.md) |
-| An emptied archive that is 150 ms from the other fetches 5 blocks/s at 3,000 trades/s, so it may not catch up at a much higher load | [One run](bugs/archive-asks-pruned-peers.md) |
+| An emptied archive fetches pruned blocks from a distant one over one connection, 2 MB per round trip. That rate was measured only in the simulator | [Simulator](bugs/archive-asks-pruned-peers.md) |
 | A node that waits for a change of the nodes dials its peers four times a second. Six raised each member's CPU use from 2% to 11% of a core | One run by a tester (a model) |
 | The CPU time of a search is not charged to its member | Reading |
 | `submit` of 1,000,000 rows misses its aims of 6 s and 256 MiB. Pending rows still take about 1 kB each | [Busy machine](clients/large-files.md) |

@@ -195,15 +195,23 @@ fn partial_answer_is_not_requested_again_while_an_earlier_one_is_overdue() -> Te
     cluster.run_until_converged()
 }
 
-/// Every node but `archive-0` has lost the blocks, as after pruning, and cannot repair them.
 #[test]
 fn archive_gets_pruned_blocks_from_a_remote_archive_without_asking_every_peer() -> TestResult {
+    fetch_pruned_blocks(Duration::from_millis(40), 15 * SECOND, 3 * SECOND)
+}
+
+#[test]
+fn distant_archive_sends_many_pruned_blocks_per_round_trip() -> TestResult {
+    fetch_pruned_blocks(Duration::from_millis(150), 60 * SECOND, 10 * SECOND)
+}
+
+/// Every node but `archive-0` has lost the blocks of `outage`, as after pruning, and cannot repair them.
+fn fetch_pruned_blocks(region_delay: Duration, outage: Duration, timeout: Duration) -> TestResult {
     let laggard = NodeId::new(Role::Archive, 1);
-    let region_delay = Duration::from_millis(40);
     let config = ClusterConfig { archive_count: 2, region_delay, ..create_regional_config() };
     let mut cluster = Cluster::new(ClusterConfig { load: FULL_LOAD, ..config });
     cluster.kill_process(laggard);
-    cluster.run_for_ms(15_000)?;
+    cluster.run_for(outage)?;
     cluster.stop_load();
     let last_height = cluster.get_final_height();
     cluster.run_for_ms(1_000)?;
@@ -215,7 +223,7 @@ fn archive_gets_pruned_blocks_from_a_remote_archive_without_asking_every_peer() 
             .then_some(Duration::ZERO)
     });
     cluster.restore_process(laggard);
-    assert_catches_up(&mut cluster, &[laggard], 3 * SECOND)
+    assert_catches_up(&mut cluster, &[laggard], timeout)
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub const MAX_WINDOW_BLOCKS: u64 = 512;
 const WINDOW_BYTES: u64 = 64 * 1024 * 1024;
 /// The size of a request for several blocks.
 const TARGET_RESPONSE_BYTES: u64 = 128 * 1024;
+/// The same while one remote archive supplies the blocks, because a peer gets one request per round trip.
+const ARCHIVE_RESPONSE_BYTES: u64 = 2 * 1024 * 1024;
 /// An outcome takes about one byte, and its confirmation 25.
 const BLOCK_TO_WRITE_SET_RATIO: u64 = 16;
 
@@ -121,13 +123,15 @@ impl BlockWindow {
     ) -> Vec<Demand> {
         let Some(last_height) = self.last_height else { return Vec::new() };
         let block_bytes = self.answered_block_bytes.max(position.estimate_block_bytes());
+        let response_bytes = match downloader.depends_on_archive() {
+            true => ARCHIVE_RESPONSE_BYTES,
+            false => TARGET_RESPONSE_BYTES,
+        };
         let (range_length, window_length) = match self.answered_block_bytes {
             // The node has just started, and its first answer shows the size of a block.
             0 if position.finalized_block_size == 0 => (1, 1),
             _ => (
-                1 << (TARGET_RESPONSE_BYTES / block_bytes)
-                    .clamp(1, MAX_BLOCKS_PER_RESPONSE)
-                    .ilog2(),
+                1 << (response_bytes / block_bytes).clamp(1, MAX_BLOCKS_PER_RESPONSE).ilog2(),
                 (WINDOW_BYTES / block_bytes).clamp(2, MAX_WINDOW_BLOCKS),
             ),
         };

@@ -58,6 +58,13 @@ struct Download {
     slow_transfer_count: u32,
 }
 
+impl Download {
+    /// If a remote peer lacks the item too, all but the archives have probably pruned it.
+    fn may_be_pruned(&self, context: &Context) -> bool {
+        self.refusers.iter().any(|&peer| !is_near(context, peer))
+    }
+}
+
 enum Selection {
     Peer(NodeId),
     Wait,
@@ -78,6 +85,8 @@ pub struct Downloader {
     near_sources: BTreeSet<NodeId>,
     /// The peers whose answer for a part of the current snapshot was false. They count as refusers.
     false_answers: Vec<(SnapshotRequest, NodeId)>,
+    /// Whether the latest most urgent item came from a remote archive, after another remote peer had refused it.
+    depends_on_archive: bool,
     /// When the node first needed an item.
     first_demand_at: Option<Instant>,
 }
@@ -85,6 +94,10 @@ pub struct Downloader {
 impl Downloader {
     pub fn iter_pending_transfers(&self) -> impl Iterator<Item = &Transfer> {
         self.transfers.iter_pending()
+    }
+
+    pub fn depends_on_archive(&self) -> bool {
+        self.depends_on_archive
     }
 
     /// Returns how often every peer has refused `item`.
@@ -152,6 +165,11 @@ impl Downloader {
             self.near_sources.insert(peer);
             self.near_answer_at = context.now.monotonic;
         }
+        if let Some(download) = self.downloads.first().filter(|d| d.item.has_same_start(item)) {
+            self.depends_on_archive = peer.role == Role::Archive
+                && !is_near(context, peer)
+                && (self.depends_on_archive || download.may_be_pruned(context));
+        }
         Some(transfer)
     }
 
@@ -204,6 +222,7 @@ impl Downloader {
         }
         if demands.is_empty() {
             self.transfers.remove_expired_transfers();
+            self.depends_on_archive = false;
         }
         let status = (!demands.is_empty() || !buffered_heights.is_empty()).then(|| {
             let remote_items = self.transfers.list_remote_items();
@@ -316,8 +335,7 @@ impl Downloader {
         }
         let topology = context.topology;
         let own_region = context.topology.find_region(context.node);
-        // If a remote peer lacks the item too, all but the archives have probably pruned it.
-        let may_be_pruned = download.refusers.iter().any(|&peer| !is_near(context, peer));
+        let may_be_pruned = download.may_be_pruned(context);
         let get_cost = |peer: NodeId| {
             let is_near = topology.find_region(peer) == own_region;
             let may_have_pruned = may_be_pruned && peer.role != Role::Archive;
