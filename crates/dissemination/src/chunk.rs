@@ -8,7 +8,8 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{
-    Batch, Chain, Hash, ProducerIndex, PublicKey, Signable, Signature, SigningKey, append_encoding,
+    Batch, Chain, ChainId, Hash, ProducerIndex, PublicKey, Signable, Signature, SigningKey,
+    append_encoding,
 };
 
 use crate::compression::{compress_run, decompress_run};
@@ -90,11 +91,14 @@ pub struct Chunk {
     /// them a function of this chunk's header.
     #[borsh(skip)]
     pub(crate) batches: OnceLock<Vec<Arc<Batch>>>,
+    /// The chain on which [`Chunk::prepare`] has found this value valid.
+    #[borsh(skip)]
+    verified_chain: OnceLock<ChainId>,
 }
 
 impl Chunk {
     pub fn new(signed: SignedChunkHeader, payload: Vec<u8>) -> Self {
-        Self { signed, payload, batches: OnceLock::new() }
+        Self { signed, payload, batches: OnceLock::new(), verified_chain: OnceLock::new() }
     }
 
     pub fn header(&self) -> &ChunkHeader {
@@ -106,9 +110,22 @@ impl Chunk {
     }
 
     pub fn verify(&self, chain: &Chain) -> bool {
-        self.payload.len() <= MAX_CHUNK_BYTES
-            && compute_payload_digest(&self.payload) == self.header().payload_digest
-            && self.signed.verify(chain)
+        self.verified_chain.get() == Some(&chain.id())
+            || (self.payload.len() <= MAX_CHUNK_BYTES
+                && compute_payload_digest(&self.payload) == self.header().payload_digest
+                && self.signed.verify(chain))
+    }
+
+    /// Verifies a received chunk and, if it is a whole run, decodes it. The data path then repeats neither, so
+    /// this can run on another thread. The chunk must not be modified afterwards.
+    pub fn prepare(&self, chain: &Chain) {
+        if !self.verify(chain) {
+            return;
+        }
+        self.verified_chain.get_or_init(|| chain.id());
+        if self.header().get_run_indexes().count() == 1 {
+            self.batches.get_or_init(|| decode_run(&self.payload, self.header().is_compressed));
+        }
     }
 }
 
@@ -129,7 +146,7 @@ pub(crate) struct ChunkWriter {
     last_digest: Hash,
     pub first_needed: u64,
     compresses_runs: bool,
-    /// The limit on the payloads of the next run's chunks.
+    /// The payload that the next run aims at. A chunk may exceed it by as much as it exceeds `BASE_CHUNK_BYTES`.
     pub chunk_bytes: usize,
     /// The length of the encoded batches that are expected to fit into `BASE_CHUNK_BYTES`.
     pub run_capacity_bytes: usize,
@@ -172,7 +189,9 @@ impl ChunkWriter {
             encoded_run
         });
         self.update_run_capacity(encoded_length, payload.len());
-        let count = payload.len().div_ceil(self.chunk_bytes);
+        // A run of one chunk costs every node one signature, and can be decoded by `Chunk::prepare`.
+        let max_length = (2 * self.chunk_bytes - BASE_CHUNK_BYTES).min(MAX_CHUNK_BYTES);
+        let count = payload.len().div_ceil(max_length);
         let write_chunk = |(preceding_count, payload): (u8, &[u8])| {
             let header = ChunkHeader {
                 id: ChunkId { stream: self.id, index: self.chunk_count },

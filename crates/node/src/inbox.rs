@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hinterland_consensus::{Event, Message};
 use hinterland_network::{Credit, Handler, Lane};
 use hinterland_types::{EpochProof, NodeId};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::NodeError;
 use crate::frame_admission::FrameAdmission;
@@ -24,7 +24,7 @@ pub(crate) enum Input {
 /// The receiving ends. Chunks have their own queue, so that no vote or heartbeat waits behind them.
 pub(crate) struct Inputs {
     pub events: mpsc::UnboundedReceiver<Input>,
-    pub chunks: mpsc::UnboundedReceiver<(Event, Credit)>,
+    pub chunks: mpsc::Receiver<(Event, Credit)>,
 }
 
 /// The sending ends of the queues. Each peer's share is bounded by its receive windows, and every
@@ -32,13 +32,13 @@ pub(crate) struct Inputs {
 #[derive(Clone)]
 pub(crate) struct Inbox {
     events: mpsc::UnboundedSender<Input>,
-    chunks: mpsc::UnboundedSender<(Event, Credit)>,
+    chunks: mpsc::Sender<(Event, Credit)>,
 }
 
 impl Inbox {
     pub fn new() -> (Self, Inputs) {
         let (events, event_receiver) = mpsc::unbounded_channel();
-        let (chunks, chunk_receiver) = mpsc::unbounded_channel();
+        let (chunks, chunk_receiver) = mpsc::channel(Semaphore::MAX_PERMITS);
         (Self { events, chunks }, Inputs { events: event_receiver, chunks: chunk_receiver })
     }
 
@@ -106,7 +106,7 @@ impl Handler for PeerHandler {
             Ok(message) => {
                 let event = Event::MessageReceived { sender, message };
                 if lane == Lane::Stream {
-                    let _ = self.inbox.chunks.send((event, credit));
+                    let _ = self.inbox.chunks.try_send((event, credit));
                 } else {
                     self.inbox.push_input(Input::Event(event, Some(credit)));
                 }

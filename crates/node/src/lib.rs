@@ -22,6 +22,7 @@
 
 mod archive;
 mod checkpoints;
+mod chunk_preparation;
 mod config;
 mod disk_meter;
 mod driver;

@@ -18,8 +18,10 @@ const MIN_POOLED_VALIDATOR_COUNT: usize = 400;
 pub(crate) struct Runtimes {
     /// Has no thread of its own. A control message or a chunk reaches the protocol without a thread switch.
     pub control: Runtime,
-    /// Serves the control and stream lanes instead, on a node with very many peers.
-    peer_pool: Option<Runtime>,
+    /// Serves the stream lane instead on a producer with several cores, whose protocol thread has the most
+    /// work per trade, and also the control lane if `has_many_peers`.
+    pub peer_pool: Option<Runtime>,
+    has_many_peers: bool,
     pub bulk: Runtime,
     pub api: Runtime,
 }
@@ -35,17 +37,18 @@ impl Runtimes {
             builder.worker_threads(worker_count).thread_name(name).enable_all().build()
         };
         let control = Builder::new_current_thread().enable_all().build()?;
-        let is_pooled =
-            worker_count > 1 && chain.count_nodes(Role::Validator) >= MIN_POOLED_VALIDATOR_COUNT;
+        let has_many_peers = chain.count_nodes(Role::Validator) >= MIN_POOLED_VALIDATOR_COUNT;
+        let is_pooled = worker_count > 1 && (role == Role::Producer || has_many_peers);
         let peer_pool = is_pooled.then(|| create_pool("peers")).transpose()?;
-        Ok(Self { control, peer_pool, bulk: create_pool("bulk")?, api: create_pool("api")? })
+        let (bulk, api) = (create_pool("bulk")?, create_pool("api")?);
+        Ok(Self { control, peer_pool, has_many_peers, bulk, api })
     }
 
     pub fn get_lane_handles(&self) -> Lanes<Handle> {
-        let control = self.peer_pool.as_ref().unwrap_or(&self.control).handle();
+        let stream = self.peer_pool.as_ref().unwrap_or(&self.control).handle();
         Lanes {
-            control: control.clone(),
-            stream: control.clone(),
+            control: if self.has_many_peers { stream } else { self.control.handle() }.clone(),
+            stream: stream.clone(),
             bulk: self.bulk.handle().clone(),
         }
     }

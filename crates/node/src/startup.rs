@@ -55,7 +55,7 @@ impl<'a> Startup<'a> {
         let adopted = chain.adopt_network_delay(view.directory().settings());
         (self.chain, self.keys) = (adopted.map_or(chain, Arc::new), keys);
 
-        let (inbox, inputs) = Inbox::new();
+        let (inbox, mut inputs) = Inbox::new();
         let (writes, write_receiver) = WriteQueue::new(self.metrics.clone());
         let mut subsystems = Subsystems::new(scope, &self, inbox.clone(), writes.clone());
         let watermark = subsystems.start_watermark(contents.safety_record.as_ref())?;
@@ -76,6 +76,7 @@ impl<'a> Startup<'a> {
         let monitor = Monitor::new(registry.clone(), handle.clone(), api.clone(), sender.clone());
         let sync_server = subsystems.start_serving(&store, &sender, references);
         let epochs = subsystems.start_epochs(watermark.clone(), network);
+        subsystems.start_chunk_preparation(&mut inputs);
         subsystems.start_readiness(watermark.clone());
         subsystems.start_release_switch(&epochs);
         restore_pruned_height(&mut store, &config.history.get_retention(), chain)?;

@@ -21,12 +21,13 @@ use tokio::task::JoinSet;
 
 use crate::NodeError;
 use crate::checkpoints::{CHECKPOINT_QUEUE_LENGTH, CheckpointThread, DiskSnapshotStore};
+use crate::chunk_preparation::insert_preparation;
 use crate::disk_meter::DiskMeter;
 use crate::epoch_files::EpochWrite;
 use crate::epochs::{EpochFollower, KeyLookup, poll_epoch_proofs};
 use crate::execution::{Execution, Job, StopSignal};
 use crate::history_thread::{FinalState, HistoryGuard, HistoryQueue, HistoryThread};
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, Inputs};
 use crate::indexing::IndexThread;
 use crate::object_threads::{EvictionPolicy, ObjectThread, RequestGuard};
 use crate::outbound::MessageSender;
@@ -146,6 +147,14 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
             checkpoint_height: self.release_checkpoint_height.subscribe(),
         };
         self.tasks.spawn(switch.follow_releases());
+    }
+
+    /// Does nothing if the protocol thread serves the stream lane.
+    pub fn start_chunk_preparation(&mut self, inputs: &mut Inputs) {
+        if let Some(pool) = &self.node.runtimes.peer_pool {
+            let preparation = insert_preparation(self.node.chain.clone(), &mut inputs.chunks);
+            self.tasks.spawn_on(preparation, pool.handle());
+        }
     }
 
     /// Starts what sends stored data to peers.

@@ -219,8 +219,10 @@ impl Producer {
         {
             self.waiting_since = context.now.monotonic;
         }
-        if let Some(admitted_at) = context.data.find_omission_start()
-            && context.is_due(admitted_at.max(self.waiting_since) + context.timing.omission_timeout)
+        // The first condition spares a scan of all queues at nearly every event.
+        if context.is_due(self.waiting_since + context.timing.omission_timeout)
+            && let Some(admitted_at) = context.data.find_omission_start()
+            && context.is_due(admitted_at + context.timing.omission_timeout)
             && self.complaint.poll_tick(context, context.timing.resend_interval * 2)
         {
             context.send_to_role(Role::Validator, Message::Complaint);

@@ -12,10 +12,43 @@ fn chunk_with_any_altered_byte_is_not_stored_and_does_not_displace_the_original(
         // An honest relay may know a stream before this node does.
         let is_known = altered.id().stream == stream.id();
         assert_eq!(node.deliver_chunk(&altered).is_err(), is_known, "offset {offset}");
+        altered.prepare(&FIXTURE.chain);
+        assert_eq!(altered.batches.get(), None, "offset {offset}");
+        assert_eq!(node.deliver_chunk(&altered).is_err(), is_known, "offset {offset}");
         assert_eq!(node.get_store_bytes(), 0, "offset {offset}");
     }
     node.deliver_chunk(&chunk).unwrap();
     assert!(node.has_chunk(stream.id(), 0));
+}
+
+#[test]
+fn preparation_decodes_a_run_of_one_chunk_and_leaves_a_longer_one_to_the_store() {
+    for (trade_count, is_one_chunk) in [(1, true), (1_000, false)] {
+        let (mut node, mut stream) = start_validator();
+        let batch = create_batch(0, trade_count);
+        let chunks = write_run(&mut stream, &batch);
+        for chunk in &chunks {
+            chunk.prepare(&FIXTURE.chain);
+            assert_eq!(chunk.batches.get(), is_one_chunk.then_some(&vec![batch.clone()]));
+            node.deliver_chunk(chunk).unwrap();
+        }
+        let block = sign_block(1, vec![batch]);
+        node.deliver_manifest(&block, stream.id(), &[(0, chunks.len() as u64)]);
+        assert_eq!(node.blocks, [block]);
+    }
+}
+
+#[test]
+fn fast_stream_splits_a_run_only_beyond_about_twice_its_chunk_length() {
+    let batch = create_batch(0, 400);
+    let mut writer = crate::chunk::ChunkWriter::new(ProducerIndex(0), Hash::ZERO.into(), false);
+    let min_chunk_bytes = (batch.encoded_length() + BASE_CHUNK_BYTES).div_ceil(2);
+    assert!(min_chunk_bytes > BASE_CHUNK_BYTES, "min_chunk_bytes is {min_chunk_bytes}");
+    for (chunk_bytes, expected_count) in [(min_chunk_bytes, 1), (min_chunk_bytes - 1, 2)] {
+        writer.chunk_bytes = chunk_bytes;
+        let chunks = writer.write_run(&FIXTURE.chain, std::slice::from_ref(&batch));
+        assert_eq!(chunks.len(), expected_count, "chunk_bytes is {chunk_bytes}");
+    }
 }
 
 #[test]
