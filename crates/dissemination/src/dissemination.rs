@@ -381,6 +381,7 @@ impl Dissemination {
     pub fn handle_final_block(&mut self, block: &Arc<Block>) {
         self.assembler.set_final_height(block.header().height);
         self.server.record_final_block(block);
+        self.store.record_final_block(block.header().confirmation_count);
         self.fetcher.schedule_pass();
         if self.producer.is_some() {
             self.final_blocks.push(block.clone());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, Hash, ProducerIndex};
+use hinterland_types::{Batch, Hash, Parameters, ProducerIndex};
 
 use crate::chunk::decode_run;
 use crate::context::Context;
@@ -22,6 +22,11 @@ const RETENTION_TIME: Duration = Duration::from_secs(1);
 const STREAM_TIMEOUT: Duration = Duration::from_secs(10);
 /// The store holds this much per confirmation of `max_block_size`: 256 MB by default.
 const CAPACITY_BYTES_PER_CONFIRMATION: usize = 512;
+/// After large blocks it holds up to twice that. A confirmation takes about 200 bytes, and honest streams then
+/// hold 2.25 times `max_block_size` of backlog, and the final blocks that it overlaps.
+const MAX_CAPACITY_FACTOR: usize = 2;
+/// The size of the largest final block loses this fraction with each later one.
+const BLOCK_SIZE_DECAY_DIVISOR: u32 = 16;
 const MIN_CAPACITY_BYTES: usize = 64 << 20;
 /// The estimated memory of a chunk without its payload, with its entries in the collections.
 const CHUNK_OVERHEAD_BYTES: usize = 1_024;
@@ -161,9 +166,23 @@ impl Stream {
 #[derive(Default)]
 pub(crate) struct ChunkStore {
     pub streams: BTreeMap<StreamId, Stream>,
+    /// The greatest `confirmation_count` of the final blocks, decayed.
+    peak_block_size: u32,
 }
 
 impl ChunkStore {
+    pub fn record_final_block(&mut self, confirmation_count: u32) {
+        let decayed = self.peak_block_size - self.peak_block_size / BLOCK_SIZE_DECAY_DIVISOR;
+        self.peak_block_size = decayed.max(confirmation_count);
+    }
+
+    /// The backlog follows the limit on the next block, so a flood alone cannot raise the capacity.
+    fn get_capacity_bytes(&self, parameters: &Parameters) -> usize {
+        let size_limit = parameters.get_block_size_limit([self.peak_block_size]) as usize;
+        let size = (MAX_CAPACITY_FACTOR * size_limit).max(parameters.max_block_size as usize);
+        (size * CAPACITY_BYTES_PER_CONFIRMATION).max(MIN_CAPACITY_BYTES)
+    }
+
     pub fn find_chunk(&self, id: ChunkId) -> Option<&StoredChunk> {
         self.streams.get(&id.stream)?.chunks.get(&id.index)
     }
@@ -224,8 +243,7 @@ impl ChunkStore {
     /// Drops the oldest chunks of the producers that use the most memory, until the store is within
     /// its capacity. Flow control bounds this node's own stream instead. Returns whether it has.
     pub fn evict_chunks(&mut self, context: &mut Context) -> bool {
-        let max_block_size = context.chain.parameters().max_block_size as usize;
-        let capacity = (max_block_size * CAPACITY_BYTES_PER_CONFIRMATION).max(MIN_CAPACITY_BYTES);
+        let capacity = self.get_capacity_bytes(context.chain.parameters());
         let mut has_evicted = false;
         while self.count_memory_bytes() > capacity {
             let mut usage = BTreeMap::<ProducerIndex, usize>::new();

@@ -95,3 +95,25 @@ fn manifest_that_names_one_batch_many_times_assembles_and_stores_nothing() -> Te
     assert_eq!(count_stored_blocks(2_000)?, 0);
     Ok(())
 }
+
+/// The backlog that the first blocks leave is the largest that flow control allows.
+#[test]
+fn store_holds_the_backlog_of_a_cold_start_that_reaches_max_block_size() -> TestResult {
+    let config = ClusterConfig {
+        parameters: Parameters { max_block_size: 1 << 17, ..Default::default() },
+        uses_client_core: true,
+        compresses_runs: true,
+        leader_count: 1,
+        ..Size { validator_count: 4, region_count: 4 }.create_config()
+    };
+    let mut cluster = start_cluster(config)?;
+    cluster
+        .add_market(Market { trade_id_length: 45, ..Market::new(0..PARTICIPANT_COUNT, 160_000) });
+    cluster.run_for_ms(4_000)?;
+    let sizes = cluster.final_blocks().iter().map(|entry| entry.block.header().confirmation_count);
+    let sizes = Vec::from_iter(sizes);
+    let nodes = list_nodes(0..1, 0..7, 0..4);
+    assert_eq!(sum_counters(&cluster, &nodes, |counters| counters.evicted_chunk_count), 0);
+    assert!(sizes.iter().rev().take(4).all(|&size| size > 130_000), "sizes are {sizes:?}");
+    Ok(())
+}
