@@ -19,6 +19,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | `a_removed_node_gets_no_token_before…` |
+| Descriptors of idle Python clients | `test_idle_clients_leave_descriptors…` |
 | One member's memory | `the_bound_on_the_sum_holds…`, `the_default_quota_of_one_member_fits…` |
 | A producer's flood | `relay_limits_the_rate…` |
 
@@ -46,6 +47,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | Several simulator tests pass with their seed and miss their limit with some others: `client_core_spreads_a_load…` with `DATA_PATH_SEED=8`, `backups_of_an_overdue_slot_together…`, `burst_from_a_region_without_producers` and `saturated_streams_of_unnumbered…` | Changes that only shifted the random stream |
 | Seed 22023865 of `791ac139` reports a missed slot under a leader that withholds its proposals. The checker does not record that leader's term, because a power loss had erased a higher one | Its trace. The checker is unchanged |
 | The soak kills, pauses and erases nodes less often than before it had changes of the nodes, and its disk check omits `identities/` | A review by a model |
+| Only the known issues under [broken promises](#broken-promises) have a test that is expected to fail. Those of changes of the nodes, releases, archives, restores, dead connections, overloads, clearing and the gateway have none, nor has a trickled search page | A review by a model |
 | No test on real processes has the 300 validators of a [large network](../docs/internals/large-networks.md), and none runs `measure-devnet` | Reading |
 | No fuzz target passes the signatures of manifests and acknowledgements, or reads the objects of checkpoints and indexes | [Fuzzing](reviews/fuzzing-new-formats.md) |
 

@@ -9,4 +9,4 @@ Cost: after such a failure, the other clients of the process must connect again.
 The [binding of the Rust client](../clients/python-binding.md) replaced this. It [limits idle connections](many-clients-exhaust-descriptors.md) in advance, but the runtime of each client holds four descriptors.
 With a limit of 128, a tester (a model) could connect 24 clients, where the earlier client had no bound.
 
-Test: `share_low_descriptor_limit`.
+Tests: `share_low_descriptor_limit`, and `test_idle_clients_leave_descriptors_for_further_clients`, which is expected to fail.

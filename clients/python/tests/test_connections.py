@@ -1,6 +1,8 @@
-"""TLS, proxies and IPv6, through the public interface."""
+"""TLS, proxies, IPv6 and descriptors, through the public interface."""
 
 import ipaddress
+import os
+import resource
 import ssl
 import threading
 from contextlib import contextmanager
@@ -120,3 +122,15 @@ def test_host_header_keeps_the_brackets_of_an_ipv6_literal(devnet, create_client
         with pytest.raises(UnavailableError):
             create_client("exchange", endpoints=endpoints, read_timeout_s=0).get_account()
     assert server.hosts == {host}
+
+
+@pytest.mark.xfail(strict=True, raises=(OSError, UnavailableError), reason="each client's runtime holds 4 descriptors")
+def test_idle_clients_leave_descriptors_for_further_clients(create_client):
+    clients = [create_client("exchange", read_timeout_s=0) for _ in range(32)]
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (len(os.listdir("/proc/self/fd")) + len(clients), hard_limit))
+    try:
+        for client in clients:
+            assert client.get_account().participant == "exchange"
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
