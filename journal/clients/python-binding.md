@@ -81,3 +81,15 @@ for tests. `cargo build --workspace --lib --bins --examples` has the same featur
 under 3.13, and an installation from a git URL settled a trade. That build took 2 min 39 s with 4 jobs.
 
 On 2 cores, the tests take 163 s in four processes. They took 345 s in one, beside other load.
+
+## A withdrawal that stops a correction
+
+With terms X pending, a replacement by Y and a withdrawal of Y, the withdrawal stopped Y, got `mismatch`, and left X to settle. The gateway had the same defect when another process had confirmed X,
+because it tried only the terms of its own open submissions. The Rust library without `with_superseding` executes Y first, and `withdraw` looks the terms up, so neither had it.
+
+| Option | Decision |
+|---|---|
+| Never stop a replacement | Y can then settle after a stall, although the member has withdrawn it |
+| Send Y after the `mismatch`, and withdraw it again | Y is pending for a block, and the other party can match it |
+| Every withdrawal follows the pending terms | An old file of withdrawals would end another process's correction |
+| **Only a withdrawal that has stopped the replacement with its terms follows them** | Chosen. It costs a lookup and one more block. The gateway does so while the trade has an open submission, which replaced its search through its own terms |

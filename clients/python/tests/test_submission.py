@@ -40,6 +40,20 @@ def test_correction_does_not_execute_the_earlier_terms(create_client, proxy, is_
         assert [item.outcome for item in submission.wait_until_resolved()] == ["superseded", "settled"]
 
 
+def test_withdrawal_that_stops_a_correction_withdraws_the_earlier_terms(create_client, proxy):
+    trade = create_trade()
+    correction = replace(trade, price_per_mwh=Decimal(5))
+    assert list_outcomes(create_client("utility-000").submit([trade])) == ["pending"]
+    client = create_client("utility-000", endpoints=proxy.endpoints)
+    proxy.refuse_requests("/v1/feed", 503, "stalled")
+    stopped, withdrawal = client.submit([correction], 0, replace=True), client.withdraw([correction], 0)
+    proxy.forward_requests()
+    [resolution] = withdrawal.wait_until_resolved()
+    assert (resolution.outcome, resolution.trade, resolution.result.trade) == ("withdrawn", trade, trade)
+    assert list_outcomes(stopped) == ["superseded"]
+    assert list_outcomes(create_client("utility-001").submit([trade])) == ["conflict"]
+
+
 def test_only_a_correction_supersedes_an_unsent_trade(create_client, proxy):
     client = create_client("utility-000", endpoints=proxy.endpoints)
     unchanged, kept = create_trade(), create_trade()

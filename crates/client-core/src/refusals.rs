@@ -12,11 +12,13 @@ use crate::resolution::ResultHandle;
 use crate::submission::EntryKey;
 
 /// A refusal whose terms may be pending: the ledger gives it before it looks at the signer's pending
-/// confirmation, or it may be another process's.
+/// confirmation, or it may be another process's. Or a withdrawal's, which needs the pending terms.
 pub struct Refusal {
     pub(crate) key: EntryKey,
     pub intent: Intent,
     pub result: ResultHandle,
+    /// Set by [`CheckedRefusals::new`].
+    pub(crate) pending_terms: Option<Trade>,
 }
 
 /// What the validators have answered about the terms of refusals, at heights up to `height`.
@@ -35,14 +37,16 @@ impl CheckedRefusals {
         height: Height,
     ) -> Self {
         let trades = HashMap::from_iter(pending_trades.iter().map(|t| (t.to_identity(), t)));
-        let find_pending =
-            |refusal: &Refusal| trades.get(&refusal.result.trade().to_identity()).copied();
         for refusal in &mut refusals {
-            refusal.result.is_superseded = find_pending(refusal)
-                .is_some_and(|trade| has_later_replacement(chain, refusal, trade));
+            let terms = trades.get(&refusal.result.trade().to_identity()).copied();
+            refusal.result.is_superseded =
+                terms.is_some_and(|trade| has_later_replacement(chain, refusal, trade));
+            refusal.pending_terms = terms.cloned();
         }
-        let (pending, absent) =
-            refusals.into_iter().partition(|r| find_pending(r) == Some(r.result.trade()));
+        let (pending, absent) = refusals.into_iter().partition(|refusal| {
+            refusal.intent != Intent::Withdraw
+                && refusal.pending_terms.as_ref() == Some(refusal.result.trade())
+        });
         Self { pending, absent, height }
     }
 }

@@ -50,6 +50,9 @@ struct Entry<R> {
     is_corrected: bool,
     /// Whether such a submission replaces or withdraws it, so that it is not sent again.
     is_superseded: bool,
+    /// Whether it is a withdrawal that has stopped the replacement with its terms. After a `Mismatch`
+    /// it withdraws the terms that are pending instead.
+    follows_pending_terms: bool,
     /// Whether a node's feed has reported the other party's confirmation.
     has_reported_match: bool,
     /// Whether such a confirmation is known, and has not caused a retry yet.
@@ -150,6 +153,7 @@ impl<R> Tracker<R> {
             has_repeated_mismatch: false,
             is_corrected: false,
             is_superseded: false,
+            follows_pending_terms: false,
             has_reported_match: false,
             has_unused_match: false,
         };
@@ -236,10 +240,18 @@ impl<R> Tracker<R> {
 
     fn resolve_checked_refusals(&mut self, updates: &mut impl UpdateSink<R>) {
         let reached = self.checked_refusals.extract_if(.., |c| c.height <= self.latest_height);
-        for Refusal { key, result, .. } in
+        for Refusal { key, result, pending_terms, .. } in
             Vec::from_iter(reached.flat_map(|checked| checked.absent))
         {
-            if self.entries.contains_key(key) {
+            let Some(entry) = self.entries.get_mut(key) else { continue };
+            if entry.follows_pending_terms && !entry.is_corrected {
+                // Without pending terms, the repetition gets the result that has ended them.
+                if let Some(trade) = pending_terms {
+                    entry.queued.trade = trade;
+                }
+                entry.state = State::Unexecuted;
+                self.enqueue_repetition(key);
+            } else {
                 self.refuse_entry(key, result, updates);
             }
         }
@@ -415,8 +427,12 @@ impl<R> Tracker<R> {
             // A `Mismatch` may be another process's, or be caused by its later replacement.
             let may_have_other_cause = result.outcome == Outcome::Mismatch
                 && (has_foreign_batch || entry.queued.intent.is_correction());
-            let needs_pending_terms = entry.queued.intent != Intent::Withdraw
-                && (may_have_other_cause || may_hide_pending(result, self.signer));
+            let needs_pending_terms = match entry.queued.intent {
+                Intent::Withdraw => {
+                    entry.follows_pending_terms && result.outcome == Outcome::Mismatch
+                }
+                _ => may_have_other_cause || may_hide_pending(result, self.signer),
+            };
             let result = ResultHandle::new(block.clone(), index);
             match result.outcome() {
                 Outcome::Duplicate(location) => {
@@ -431,7 +447,8 @@ impl<R> Tracker<R> {
                 _ if needs_pending_terms => {
                     let intent = entry.queued.intent;
                     self.entries[key].state = State::Refused;
-                    self.required_reads.refusals.push(Refusal { key, intent, result });
+                    let refusal = Refusal { key, intent, result, pending_terms: None };
+                    self.required_reads.refusals.push(refusal);
                 }
                 _ => self.refuse_entry(key, result, updates),
             }
@@ -457,6 +474,9 @@ impl<R> Tracker<R> {
                 (self.may_supersede)(&earlier.recipient) && later.supersedes_submission(earlier);
             self.entries[earlier_key].is_superseded |= is_superseded;
             self.mark_corrected(earlier_key);
+            if is_superseded && self.entries[key].intent == Intent::Withdraw {
+                self.record_stopped_submission(key, earlier_key);
+            }
         }
         let Entry { intent, sequence, .. } = self.entries[key];
         if must_wait || needs_time {
@@ -465,6 +485,17 @@ impl<R> Tracker<R> {
             self.repetitions.insert((intent, sequence), key);
         } else {
             self.unsigned.push_back(key);
+        }
+    }
+
+    /// Runs for each block until the submission that the withdrawal `key` stops has executed or ended.
+    fn record_stopped_submission(&mut self, key: EntryKey, stopped_key: EntryKey) {
+        let [withdrawal, stopped] =
+            self.entries.get_disjoint_mut([key, stopped_key]).expect("the keys are valid");
+        if stopped.intent.is_correction() && stopped.queued.trade == withdrawal.queued.trade {
+            withdrawal.follows_pending_terms = stopped.state != State::Pending;
+        } else {
+            withdrawal.follows_pending_terms |= stopped.follows_pending_terms;
         }
     }
 

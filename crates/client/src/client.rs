@@ -242,6 +242,7 @@ impl BulkSubmitter {
 
     /// Returns a submitter whose trades are not sent, or sent again, once a later submission of this
     /// client replaces or withdraws them. Unless an earlier copy executes, such a trade is in `superseded_tags`.
+    /// A withdrawal that stops a replacement withdraws the pending terms, which its result then has.
     pub fn with_superseding(self) -> Self {
         Self { may_supersede: true, ..self }
     }

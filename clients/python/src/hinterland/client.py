@@ -47,6 +47,7 @@ class Client(BaseClient):
         """Withdraws the signer's pending confirmations of `trades`, permanently. It waits as `submit` does.
 
         Each outcome is `withdrawn`, the final result that came first, or a refusal such as `not_pending`.
+        If it stops a correction of this client, it withdraws the earlier terms, which its resolution then has.
         """
         return Submission(self._open_connection(), trades)._start_submission("withdraw", timeout_s).wait_for_result()
 

@@ -49,6 +49,7 @@ class BaseSubmission:
         self._connection = connection
         self._trades = list(trades)
         self._native = _native.Submission()
+        self._is_withdrawal = False
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a submission cannot leave its process; pickle the result of get_resolutions()")
@@ -63,6 +64,7 @@ class BaseSubmission:
             self.last_error = value[0] and create_exception(value[0])
             return self
 
+        self._is_withdrawal = intent == "withdraw"
         arguments = self._native, self._trades, intent, self._select_timeout_ms(timeout_s)
         return self._connection.start_call(
             lambda native, task_id: native.start_submission(task_id, *arguments), record_failure
@@ -90,11 +92,13 @@ class BaseSubmission:
         return self._native
 
     def _list_resolutions(self, open_items: dict[Identity, OpenItem]) -> list[Resolution]:
-        trades = self._trades
+        trades = self._trades.copy()
         outcomes, indexes, proven = self._get_native().list_outcomes()
         results: list[FinalResult | None] = [None] * len(trades)
-        for index, result in zip(indexes, parse_results(proven, map(trades.__getitem__, indexes)), strict=True):
-            results[index] = result
+        # A withdrawal that has stopped a correction gets the result of the terms that were pending.
+        known_terms = None if self._is_withdrawal else map(trades.__getitem__, indexes)
+        for index, result in zip(indexes, parse_results(proven, known_terms), strict=True):
+            results[index], trades[index] = result, result.trade
         items = (
             open_items.get(trade.identity) if outcome in ("pending", "mismatch") else None
             for trade, outcome in zip(trades, outcomes, strict=True)

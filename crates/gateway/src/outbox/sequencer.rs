@@ -30,6 +30,8 @@ pub struct Dispatch {
     pub trade: Trade,
     pub intent: Intent,
     pub needs_screening: bool,
+    /// Whether to send nothing, and to answer with [`Answer::PendingTerms`].
+    pub needs_pending_terms: bool,
     /// If present, the terms are sent only to follow a confirmation or a result that the ledger
     /// already has. Otherwise this is the answer.
     pub overtaken_status: Option<Status>,
@@ -38,6 +40,8 @@ pub struct Dispatch {
 pub enum Answer {
     /// The ledger has answered `quota_exceeded`, and the client library retries.
     OverQuota,
+    /// The member's pending terms under the identity of a withdrawal.
+    PendingTerms(Option<Box<Trade>>),
     /// With the result if `Status::is_final`.
     Status(Status, Option<ResultHandle>),
 }
@@ -88,8 +92,8 @@ struct Entry {
     first_expiry: Slot,
     /// Set by a later correction, even if the ledger refuses that.
     overtaken_status: Option<Status>,
-    /// The submission whose terms a withdrawal currently names.
-    terms_id: SubmissionId,
+    /// Whether a withdrawal has named other terms than the pending ones, which it must look up.
+    needs_pending_terms: bool,
 }
 
 impl Entry {
@@ -207,7 +211,7 @@ impl Sequencer {
                 submission.first_expiry
             },
             overtaken_status: None,
-            terms_id: id,
+            needs_pending_terms: false,
         };
         self.entries.insert(id, Box::new(entry));
         self.unexecuted_count += 1;
@@ -217,8 +221,16 @@ impl Sequencer {
     /// Ignores the answer to a submission that already has its result.
     pub fn handle_answer(&mut self, now: Instant, id: SubmissionId, answer: Answer) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        let Answer::Status(status, result) = answer else {
-            return self.set_state(id, State::Executed);
+        let (status, result) = match answer {
+            Answer::Status(status, result) => (status, result),
+            Answer::OverQuota => return self.set_state(id, State::Executed),
+            Answer::PendingTerms(terms) => {
+                // Without pending terms, the repetition gets the result that has ended them.
+                if let Some(terms) = terms {
+                    entry.trade = *terms;
+                }
+                return self.set_state(id, State::Waiting);
+            }
         };
         if status == Status::Pending {
             if !std::mem::replace(&mut entry.is_pending, true) {
@@ -229,7 +241,11 @@ impl Sequencer {
         }
         let Entry { intent, is_provisional, is_corrected, is_recovered, overtaken_status, .. } =
             **entry;
-        if status == Status::Mismatch && intent == Intent::Withdraw && self.select_other_terms(id) {
+        // It may name the terms of an open submission that it has overtaken, or that has been replaced.
+        if (status, intent) == (Status::Mismatch, Intent::Withdraw)
+            && !self.list_earlier_ids(id).is_empty()
+        {
+            self.entries.get_mut(&id).expect("the withdrawal is open").needs_pending_terms = true;
             return self.set_state(id, State::Waiting);
         }
         let may_change = status.is_refusal() || Some(status) == overtaken_status;
@@ -257,8 +273,7 @@ impl Sequencer {
             && deadline <= now
         {
             self.timers.pop_first();
-            let Some(entry) = self.entries.get_mut(&id) else { continue };
-            entry.terms_id = id;
+            let Some(entry) = self.entries.get(&id) else { continue };
             match entry.state {
                 State::AwaitingQuota if entry.is_corrected => {
                     self.resolve_entry(id, Status::QuotaExceeded, None)
@@ -295,6 +310,7 @@ impl Sequencer {
             trade: entry.trade.clone(),
             intent: entry.intent.to_repetition(entry.first_expiry),
             needs_screening: entry.intent != Intent::Withdraw && !entry.allow_id_reuse,
+            needs_pending_terms: std::mem::take(&mut entry.needs_pending_terms),
             // Terms whose gate has long closed cannot settle, and sending them finds their result.
             overtaken_status: entry.overtaken_status.filter(|_| (self.is_retained)(&entry.trade)),
         })
@@ -303,21 +319,6 @@ impl Sequencer {
     fn list_earlier_ids(&self, id: SubmissionId) -> Vec<SubmissionId> {
         let ids = self.ids_by_identity[&self.entries[&id].identity].iter().copied();
         ids.filter(|other| *other < id && self.entries[other].intent != Intent::Withdraw).collect()
-    }
-
-    /// Makes a withdrawal name the terms of an earlier submission, which may be the pending ones.
-    fn select_other_terms(&mut self, id: SubmissionId) -> bool {
-        let withdrawal = &self.entries[&id];
-        let is_candidate = |other: &SubmissionId| {
-            *other < withdrawal.terms_id && self.entries[other].trade != withdrawal.trade
-        };
-        let Some(terms_id) = self.list_earlier_ids(id).into_iter().rfind(is_candidate) else {
-            return false;
-        };
-        let trade = self.entries[&terms_id].trade.clone();
-        let withdrawal = self.entries.get_mut(&id).expect("the withdrawal is open");
-        (withdrawal.terms_id, withdrawal.trade) = (terms_id, trade);
-        true
     }
 
     /// Ends the submissions that the correction `id` has overtaken. Those with other terms get

@@ -40,14 +40,18 @@ impl Submitter {
     }
 
     fn report_status(&self, id: SubmissionId, status: Status) {
-        let _ = self.commands.send(Command::Record(vec![(id, Answer::Status(status, None))]));
+        self.report_answer(id, Answer::Status(status, None));
+    }
+
+    fn report_answer(&self, id: SubmissionId, answer: Answer) {
+        let _ = self.commands.send(Command::Record(vec![(id, answer)]));
     }
 }
 
 pub struct Transmitter {
     submitter: Submitter,
     unscreened: mpsc::UnboundedSender<Vec<Dispatch>>,
-    overtaken: mpsc::UnboundedSender<Dispatch>,
+    lookups: mpsc::UnboundedSender<Dispatch>,
 }
 
 impl Transmitter {
@@ -59,15 +63,16 @@ impl Transmitter {
         let submitter =
             Submitter { library: client.create_bulk_submitter(update_sender), commands };
         let reader = client.reader().clone();
-        let (overtaken, lookups) = mpsc::unbounded_channel();
-        tokio::spawn(follow_overtaken(reader.clone(), signer, lookups, submitter.clone()));
+        let (lookups, lookup_receiver) = mpsc::unbounded_channel();
+        tokio::spawn(run_lookups(reader.clone(), signer, lookup_receiver, submitter.clone()));
         tokio::spawn(screen_dispatches(reader, signer, dispatches, submitter.clone()));
-        Self { submitter, unscreened, overtaken }
+        Self { submitter, unscreened, lookups }
     }
 
     pub fn send_dispatches(&self, mut dispatches: Vec<Dispatch>) {
-        for dispatch in dispatches.extract_if(.., |dispatch| dispatch.overtaken_status.is_some()) {
-            let _ = self.overtaken.send(dispatch);
+        let needs_lookup = |d: &mut Dispatch| d.overtaken_status.is_some() || d.needs_pending_terms;
+        for dispatch in dispatches.extract_if(.., needs_lookup) {
+            let _ = self.lookups.send(dispatch);
         }
         for dispatch in dispatches.extract_if(.., |dispatch| !dispatch.needs_screening) {
             self.submitter.submit_dispatch(dispatch);
@@ -116,32 +121,44 @@ async fn screen_dispatches(
     }
 }
 
-/// Sends corrected terms only if the ledger has them, so that sending them confirms nothing new.
-async fn follow_overtaken(
+async fn run_lookups(
     reader: ChainReader,
     signer: Name,
     mut receiver: mpsc::UnboundedReceiver<Dispatch>,
     submitter: Submitter,
 ) {
     let (reader, submitter) = (&reader, &submitter);
-    let follow_dispatch = |dispatch: Dispatch| async move {
-        let absence_status = loop {
-            match is_on_ledger(reader, signer, &dispatch.trade).await {
-                Ok(is_present) => break dispatch.overtaken_status.filter(|_| !is_present),
+    let run_lookup = |dispatch: Dispatch| async move {
+        let answer = loop {
+            match find_answer(reader, signer, &dispatch).await {
+                Ok(answer) => break answer,
                 Err(error) if error.kind == ReadErrorKind::Refused(ErrorCode::Forbidden) => {
-                    break Some(Status::Unauthorised);
+                    break Some(Answer::Status(Status::Unauthorised, None));
                 }
-                Err(error) => tracing::warn!("corrected terms wait for their lookup: {error}"),
+                Err(error) => tracing::warn!("a submission waits for its lookup: {error}"),
             }
             tokio::time::sleep(RETRY_DELAY).await;
         };
-        match absence_status {
-            Some(status) => submitter.report_status(dispatch.id, status),
+        match answer {
+            Some(answer) => submitter.report_answer(dispatch.id, answer),
             None => submitter.submit_dispatch(dispatch),
         }
     };
     let dispatches = stream::poll_fn(|context| receiver.poll_recv(context));
-    dispatches.for_each_concurrent(MAX_CONCURRENT_LOOKUPS, follow_dispatch).await;
+    dispatches.for_each_concurrent(MAX_CONCURRENT_LOOKUPS, run_lookup).await;
+}
+
+/// Returns `None` for corrected terms that the ledger has, so that sending them confirms nothing new.
+async fn find_answer(
+    reader: &ChainReader,
+    signer: Name,
+    Dispatch { trade, overtaken_status, .. }: &Dispatch,
+) -> Result<Option<Answer>, ReadError> {
+    let Some(status) = *overtaken_status else {
+        let terms = reader.find_pending_terms(signer, &trade.to_identity()).await?;
+        return Ok(Some(Answer::PendingTerms(terms.map(Box::new))));
+    };
+    Ok((!is_on_ledger(reader, signer, trade).await?).then_some(Answer::Status(status, None)))
 }
 
 /// The pending terms are read first, so that a trade which becomes final in between is found.

@@ -78,6 +78,26 @@ fn a_restart_keeps_the_order_of_a_replacement_and_the_submissions_of_another_pro
 }
 
 #[test]
+fn a_withdrawal_that_overtakes_a_replacement_withdraws_the_terms_of_another_process() {
+    let workspace = start_small_devnet();
+    workspace.write_trades("trades.csv", &[("T", "60")]);
+    let command = "submit --dir net --as utility-000 --receipts out --timeout-s 3 trades.csv";
+    assert_eq!(workspace.run_command(command, 1).list_results(), ["pending"]);
+    let buyer = Gateway::start(&workspace, "utility-000", "");
+    let nodes = workspace.list_node_names().join(" ");
+    kill_nodes(&workspace, &nodes);
+    // The replacement is queued behind the confirmation, which the stopped nodes cannot execute.
+    for (method, price) in [("POST", "1"), ("PUT", "50")] {
+        buyer.api.send_request(method, "/v1/trades?wait=accepted", &create_trade("T", price), 202);
+    }
+    let path = format!("/v1/trades?wait=accepted&{}", format_identity("T"));
+    buyer.api.send_request("DELETE", &path, &Value::Null, 202);
+    start_nodes(&workspace, &nodes);
+    buyer.api.wait_for_statuses(&["mismatch", "superseded", "withdrawn"]);
+    assert_eq!(buyer.api.get_json("/v1/submissions/3/receipt")["trade"]["price_per_mwh"], "60.00");
+}
+
+#[test]
 fn corrected_terms_do_not_settle_after_the_correction_is_refused() {
     let workspace = start_small_devnet();
     let [buyer, seller] = ["utility-000", "utility-001"].map(|n| Gateway::start(&workspace, n, ""));

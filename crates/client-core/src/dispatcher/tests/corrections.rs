@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use std::sync::Arc;
 
-use hinterland_types::Outcome::{Mismatch, NotPending, Settled};
+use hinterland_types::Outcome::{Mismatch, NotPending, Settled, Withdrawn};
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::{Batch, BatchContent, Intent, Nonce, Parameters, Slot};
 
@@ -150,6 +150,38 @@ fn withdrawal_ends_the_resends_of_a_confirmation_that_may_be_superseded() {
     let superseded = harness.dispatcher.tracker.take_superseded();
     assert_eq!(Vec::from_iter(superseded.iter().map(|queued| queued.recipient)), [0]);
     assert_eq!((harness.list_outcomes(), &harness.pending_tags), (vec![(2, NotPending)], &vec![1]));
+}
+
+#[test]
+fn withdrawal_that_stops_a_replacement_withdraws_the_pending_terms() {
+    for withdrawal_count in [1, 2] {
+        let mut harness = create_harness();
+        harness.dispatcher.tracker.may_supersede = |_| true;
+        harness.finalize_block(3, &[sign_other_terms(&harness, Slot(10), Intent::Confirm)]);
+        submit_replacement(&mut harness);
+        let tags = 2..2 + withdrawal_count;
+        for tag in tags.clone() {
+            harness.submit_with_intent(harness.create_trade("x", 50), Intent::Withdraw, tag);
+        }
+        (4..64).for_each(|slot| harness.finalize_block(slot, &[]));
+        harness.sent.retain(|sent| sent.batch.intent() == Intent::Withdraw);
+        (64..70).for_each(|slot| harness.execute_sent_batches(slot, &[]));
+        assert_eq!(harness.list_outcomes(), Vec::from_iter(tags.map(|tag| (tag, Withdrawn))));
+        assert_eq!(harness.resolutions[&2].result().trade(), &harness.create_trade("x", 60));
+    }
+}
+
+#[test]
+fn withdrawal_of_an_executed_replacement_leaves_the_terms_of_another_process() {
+    let mut harness = create_harness();
+    harness.dispatcher.tracker.may_supersede = |_| true;
+    submit_replacement(&mut harness);
+    let correction = sign_later_correction(&mut harness);
+    harness.submit_with_intent(harness.create_trade("x", 50), Intent::Withdraw, 2);
+    harness.execute_sent_batches(4, &[]);
+    harness.execute_sent_batches(6, &[correction]);
+    (7..12).for_each(|slot| harness.execute_sent_batches(slot, &[]));
+    assert_eq!(harness.list_outcomes(), [(2, Mismatch)]);
 }
 
 #[test]

@@ -156,7 +156,12 @@ fn a_withdrawal_finds_the_pending_terms_behind_an_unsent_replacement() {
     let mut harness =
         Harness::recover(&[(Confirm, 1, Pending), (Replace, 2, Accepted), (Withdraw, 2, Accepted)]);
     harness.assert_sends(&[(3, Withdraw, 2)]);
-    harness.answer_with(3, Mismatch).assert_sends(&[(3, Withdraw, 1)]);
+    let lookup =
+        harness.answer_with(3, Mismatch).sequencer.take_dispatches(Instant::now()).remove(0);
+    assert!(lookup.needs_pending_terms);
+    let terms = Trade { price_per_mwh: Price(1), ..lookup.trade };
+    harness.sequencer.handle_answer(harness.now, 3, Answer::PendingTerms(Some(terms.into())));
+    harness.assert_sends(&[(3, Withdraw, 1)]);
     harness.answer_with(3, Withdrawn);
     harness.assert_changes(&[(1, Withdrawn), (2, Superseded), (3, Withdrawn)]);
 }
