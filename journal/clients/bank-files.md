@@ -39,3 +39,17 @@ A generator then rewrote one file of each kind as spreadsheets, editors and peop
 Two of the refusals are of ordinary forms, and stay as they are for trade files: an amount in scientific notation may be rounded, and a last row without a line ending may be cut off.
 
 No real bank has seen these files.
+
+## Payouts after a restore
+
+A restore can abandon a cycle, or only the record of its payouts, and the export then listed payouts that the bank had made. The only guard was the message id, which changes with the cycle's number.
+
+| Option | Decision |
+|---|---|
+| Refuse only the cycles that repeat an abandoned one | The ledger does not know them. A cycle under a new id takes the same balances |
+| Require the statements, and compare them with the books | They lack an order that the bank has accepted and not booked, and nothing shows that the operator has given all of them. The operator must still vouch for the result |
+| Record the reconciliation in the ledger | A new action, for the same statement by the same people |
+| A marker file | A second operator's machine lacks it, and a backup can hold it |
+| **Refuse every export until the command names the latest restore's epoch** | Chosen. It has no state, and a script that names one epoch stops at the next restore |
+
+An operator who confirms without reconciling can still pay twice.

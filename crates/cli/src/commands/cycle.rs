@@ -1,5 +1,6 @@
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_bank::{
@@ -9,7 +10,7 @@ use hinterland_bank::{
 use hinterland_client::{CycleReport, Verified};
 use hinterland_provisioning::output_file::OutputTarget;
 use hinterland_trade_import::read_trade_bytes;
-use hinterland_types::{ChainId, DeliveryDay, Name};
+use hinterland_types::{Chain, DateTime, DeliveryDay, Name};
 
 use crate::session::SessionArgs;
 use crate::terminal::{open_standard_output, print_json_lines};
@@ -67,6 +68,9 @@ struct PayoutArgs {
     /// The id of a further order for the cycle [default: the same for every export, so that the bank refuses a repetition]
     #[arg(long, value_name = "TEXT")]
     message_id: Option<String>,
+    /// Confirms that the books match the bank's since the restore that started this epoch. After a restore, it is required
+    #[arg(long, value_name = "EPOCH")]
+    reconciled_restore: Option<u32>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -88,14 +92,14 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 impl ExportArgs {
-    fn read_cycle(&self) -> Result<(ChainId, CycleReport)> {
+    fn read_cycle(&self) -> Result<(Arc<Chain>, CycleReport)> {
         let session = self.session.open()?;
         session.require_auditor()?;
         let Verified { height, value } =
             session.runtime.block_on(session.reader.find_cycle(self.cycle))?;
         let report = value
             .with_context(|| format!("no cycle has the id {} at height {height}", self.cycle))?;
-        Ok((session.chain.id(), report))
+        Ok((session.reader.chain(), report))
     }
 
     fn write_output<T>(
@@ -109,17 +113,34 @@ impl ExportArgs {
     }
 }
 
+/// A restore can abandon the record of a payout that the bank has made, and the ledger cannot tell
+/// whether it has. Each later restore has another epoch, so a script's confirmation does not cover it.
+fn check_reconciliation(chain: &Chain, reconciled_epoch: Option<u32>) -> Result<()> {
+    let Some(restore) = chain.iter_restores().next_back() else { return Ok(()) };
+    let (epoch, kept_until) =
+        (restore.next_epoch.0, chain.get_slot_start(restore.start_block.slot));
+    ensure!(
+        reconciled_epoch == Some(epoch),
+        "the network was restored to its state at {}, so this order could repeat payouts that the \
+         bank has already made. Import the bank's statements since then, exclude the payouts that it \
+         has accepted and not booked, and confirm that with --reconciled-restore {epoch}",
+        DateTime(kept_until)
+    );
+    Ok(())
+}
+
 fn write_payouts(args: PayoutArgs) -> Result<()> {
     let path = &args.bank_details;
     let accounts = read_trade_bytes(path).and_then(|bytes| parse_bank_details(&bytes));
     let accounts = accounts.with_context(|| format!("cannot use {}", path.display()))?;
-    let (chain_id, CycleReport { terms, cycle, mut obligations }) = args.export.read_cycle()?;
+    let (chain, CycleReport { terms, cycle, mut obligations }) = args.export.read_cycle()?;
+    check_reconciliation(&chain, args.reconciled_restore)?;
     for name in &args.excluded_participants {
         let is_listed = obligations.iter().any(|report| report.participant == *name);
         ensure!(is_listed, "--exclude {name} has no obligation in cycle {}", cycle.cycle);
     }
     obligations.retain(|report| !args.excluded_participants.contains(&report.participant));
-    let default_id = || format!("HL-{}-{}", &chain_id.to_string()[..12], cycle.cycle_number);
+    let default_id = || format!("HL-{}-{}", &chain.id().to_string()[..12], cycle.cycle_number);
     let order = PayoutOrder {
         message_id: &args.message_id.unwrap_or_else(default_id),
         cycle: &cycle,
