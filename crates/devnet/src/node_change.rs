@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hinterland_node::NodeConfig;
+use hinterland_node::{HistoryConfig, NodeConfig};
 use hinterland_provisioning::files::{
     SECRET_MODE, acquire_lock, create_json, read_json, replace_json,
 };
@@ -21,7 +21,8 @@ use crate::process::wait_for_exit;
 const KILL_TIME: Duration = Duration::from_millis(250);
 
 impl Devnet {
-    /// Creates and starts a node, which waits until a change adds it.
+    /// Creates and starts a node, which waits until a change adds it. It takes the first node's
+    /// settings for checkpoints, snapshots and retention.
     pub fn prepare_addition(&mut self, executable: &Path, node: NodeId) -> Result<NodeUpdate> {
         ensure!(self.find_node(node).is_none(), "{node} is or was a node of this devnet");
         let key_files = self.layout.get_key_files(node);
@@ -30,8 +31,12 @@ impl Devnet {
         let listeners =
             Listeners::new(self.placement.get_address(node), [addresses[0], addresses[1]]);
         // Every node needs the same table, so the new node has no region.
-        let regions = NodeConfig::load(&self.nodes()[0].config_file)?.regions;
+        let NodeConfig { regions, history, .. } = NodeConfig::load(&self.nodes()[0].config_file)?;
         let entry = init_node(&self.layout, self.chain(), node, &listeners, &regions)?;
+        let mut config = NodeConfig::load(&entry.config_file)?;
+        config.history =
+            HistoryConfig { archives: config.history.archives, object_store: None, ..history };
+        config.save(&entry.config_file)?;
         {
             let _lock = acquire_lock(&self.layout.lock_file())?;
             let mut descriptor = Descriptor::load(&self.layout)?;

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use hinterland_devnet::Signal;
+use hinterland_node::NodeConfig;
 use hinterland_types::NodeState;
 use serde_json::json;
 
@@ -33,8 +34,16 @@ fn adds_rekeys_and_removes_each_role_under_load() {
     let key_file = "net/keys/validator-1.secret.json";
     let old_keys = workspace.read_json(key_file);
 
+    let first_config_file = workspace.open_devnet().nodes()[0].config_file.clone();
+    let mut first_config = NodeConfig::load(&first_config_file).unwrap();
+    first_config.history.snapshot_threshold_blocks = 1_000;
+    first_config.save(&first_config_file).unwrap();
+
     change_nodes(&workspace, "--add validator-4 producer-3 leader-2");
     wait_until_healthy(&workspace);
+    let devnet = workspace.open_devnet();
+    let added_node = devnet.find_node("validator-4".parse().unwrap()).unwrap();
+    assert_eq!(NodeConfig::load(&added_node.config_file).unwrap().history, first_config.history);
     let old_nodes = workspace.open_devnet().nodes().to_vec();
     change_nodes(&workspace, "--rekey validator-1 producer-1 leader-0");
     wait_until_healthy(&workspace);
