@@ -94,6 +94,8 @@ pub struct Injector<'a> {
     /// The nodes of the first epoch, which stay in every later one.
     pub members: &'a [NodeId],
     pub options: &'a SoakOptions,
+    /// The binary of the active release, which runs the operators' commands and the added nodes.
+    pub active_executable: &'a Path,
     /// Gets the periods in which no node ran.
     pub outages: &'a mut Vec<Window>,
 }
@@ -186,7 +188,7 @@ impl Injector<'_> {
 
     /// Runs the program in the devnet's directory, and returns its standard output.
     fn run_command(&self, arguments: &[&str]) -> Result<String> {
-        let mut command = Command::new(self.options.executable.canonicalize()?);
+        let mut command = Command::new(self.active_executable.canonicalize()?);
         let output = command.args(arguments).current_dir(self.devnet_directory).output()?;
         let stderr = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "{arguments:?} has failed: {stderr}");

@@ -185,7 +185,11 @@ fn run_segments(
         let report_file = directory.join("report.json");
         let mut bench =
             start_bench(options, directory, index, matches!(fault, Some(SoakFault::Burst)))?;
+        let next_executable = options.next_executable.as_ref();
         let mut injector = Injector {
+            active_executable: next_executable
+                .filter(|_| Some(index) > upgrade_index)
+                .unwrap_or(&options.executable),
             devnet,
             devnet_directory,
             members,
