@@ -45,7 +45,6 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | The simulator has no declarations of lost blocks and no disk limit, and never combines pruning with a restore | [Reading](storage/history-state-machine.md) |
 | The simulator sends no clearing action, and the model of the clearing property test has the same author as the rules | Reading |
 | Several simulator tests pass with their seed and miss their limit with some others: `client_core_spreads_a_load…` with `DATA_PATH_SEED=8`, `backups_of_an_overdue_slot_together…`, `burst_from_a_region_without_producers` and `saturated_streams_of_unnumbered…` | Changes that only shifted the random stream |
-| Seed 22023865 of `791ac139` reports a missed slot under a leader that withholds its proposals. The checker does not record that leader's term, because a power loss had erased a higher one | Its trace. The checker is unchanged |
 | The soak kills, pauses and erases nodes less often than before it had changes of the nodes, and its disk check omits `identities/` | A review by a model |
 | Only the known issues under [broken promises](#broken-promises) have a test that is expected to fail. Those of changes of the nodes, releases, archives, restores, dead connections, overloads, clearing and the gateway have none, nor has a trickled search page | A review by a model |
 | No test on real processes has the 300 validators of a [large network](../docs/internals/large-networks.md), and none runs `measure-devnet` | Reading |

@@ -27,7 +27,9 @@ The simulator still does not check P6 while a faulty node leads, which can alway
 are those of 500 ms, and with several late producers. One late packet restarts its 5 s. `time_bounds.rs` has a test of each exemption from P6, which is expected to fail.
 
 The checker can also report such a slot by mistake. In seed 16103326 a power loss everywhere erased the latest timeout certificate, and the faulty leader of the previous term led for 8 s more, while the checker
-assumed the honest standby. That is not corrected.
+assumed the honest standby. In seed 22023865 of `791ac139` such a power loss was followed by a lower term, whose leader withheld its proposals, and the checker ignored that term for being lower.
+Once no process runs, the checker now returns to the term of the last final block, and it also learns terms from quorum certificates. The rule for a faulty leader is the same. We did not
+let every lower term count, because a lagging node's old certificate would then excuse slots under an honest leader.
 
 The variant `no-size-reduction` of `scripts/check_liveness_variants.py` survived, because its test did not look at the size of the blocks. `blocks_shrink_to_what_a_slow_quorum_replays_in_400_ms` does.
 

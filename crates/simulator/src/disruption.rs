@@ -128,6 +128,9 @@ impl Cluster {
             }
             host.incarnation += 1;
             self.drop_connections(index, detection_time);
+            if self.hosts.iter().all(|host| host.process.is_none()) {
+                self.checker.record_network_stop();
+            }
         }
     }
 

@@ -109,6 +109,7 @@ impl Checker {
             _ => return,
         };
         self.certified_blocks.insert(certificate.block().id);
+        self.record_term(certificate.data.epoch, certificate.view().term);
         if let Message::Progress(progress) = message
             && let Some(tc) = &progress.timeout_certificate
         {
@@ -118,10 +119,25 @@ impl Checker {
 
     /// Records that `term` of `epoch` has started.
     pub(super) fn record_term(&mut self, epoch: Epoch, term: Term) {
-        if !term.is_attempt()
-            && (epoch, term) > self.regular_term
-            && let Some(chain) = self.chain.find_epoch(epoch)
-        {
+        if !term.is_attempt() && (epoch, term) > self.regular_term {
+            self.set_regular_term(epoch, term);
+        }
+    }
+
+    /// Records that no process runs. A timeout certificate is stored only with a vote in its term, so
+    /// the nodes may resume in any term from that of the last final block.
+    pub fn record_network_stop(&mut self) {
+        let epoch = self.regular_term.0;
+        let entries = self.final_blocks.iter().rev();
+        let term = entries
+            .take_while(|entry| entry.block.header().epoch == epoch)
+            .map(|entry| entry.term)
+            .find(|term| !term.is_attempt());
+        self.set_regular_term(epoch, term.unwrap_or_default());
+    }
+
+    fn set_regular_term(&mut self, epoch: Epoch, term: Term) {
+        if let Some(chain) = self.chain.find_epoch(epoch) {
             self.regular_term = (epoch, term);
             self.recent_leaders.push(chain.get_leader(term));
         }
