@@ -116,14 +116,26 @@ impl Replica {
             || !context.poll_deadline(self.finalized_at + context.timing.progress_poll_age)
     }
 
+    /// Returns whether the node holds a block within `MAX_FETCHED_LAG` heights of the final one.
+    fn holds_recent_block(&self) -> bool {
+        let min_height = self.certificates.final_block().height.0.saturating_sub(MAX_FETCHED_LAG);
+        self.tree.iter_entries().any(|entry| entry.block.header().height.0 >= min_height)
+    }
+
     /// Returns the lag in blocks beyond which the node leaves the streams.
     fn get_max_streamed_lag(&self, context: &Context) -> u64 {
         let parameters = context.chain.parameters();
         let interval = parameters.block_interval();
         let count_blocks = |lag: Duration| lag.div_duration_f64(interval) as u64;
-        // The streams take more of the processor than fetching their blocks.
+        // The streams take more of the processor than fetching their blocks. But a large block takes
+        // about 2 s to fetch from a busy peer, so a node keeps them longer while they yield blocks.
         if self.catch_up.priority.is_overloaded(context.now.monotonic, interval) {
-            return count_blocks(context.timing.max_active_lag).max(2 * MAX_FETCHED_LAG);
+            let min_count = if self.holds_recent_block() {
+                MIN_STREAMED_LARGE_BLOCKS
+            } else {
+                2 * MAX_FETCHED_LAG
+            };
+            return count_blocks(context.timing.max_active_lag).max(min_count);
         }
         let size = self.finalized_block_size.max(context.data.get_announced_block_size()).max(1);
         let count_by_size = u64::from(parameters.max_block_size) * 3 / 2 / u64::from(size);

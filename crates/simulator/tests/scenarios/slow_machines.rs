@@ -49,6 +49,26 @@ fn validator_on_a_slow_core_keeps_finalizing_and_stays_within_3_s_of_the_chain()
 }
 
 #[test]
+fn validator_on_a_slow_core_keeps_the_streams_for_eight_blocks_if_they_yield_blocks() -> TestResult
+{
+    let mut cluster = start_cluster(ClusterConfig { load: FULL_LOAD, ..create_config(4) })?;
+    let costs = ProcessorCosts {
+        per_stream_byte: Duration::ZERO,
+        per_applied_confirmation: Duration::from_micros(300),
+        ..SLOW_CORE
+    };
+    cluster.limit_processor(LAGGARD, costs);
+    let stream_bytes = count_stream_bytes(&mut cluster, |_| false);
+    for (lag, expects_streams) in [(7, true), (11, false)] {
+        assert!(cluster.run_until(20 * SECOND, |cluster| get_lag(cluster, LAGGARD) >= lag)?);
+        stream_bytes.take();
+        cluster.run_for_ms(400)?;
+        assert_eq!(stream_bytes.take() > 0, expects_streams, "the lag is {lag} blocks");
+    }
+    cluster.run_until_converged()
+}
+
+#[test]
 fn validator_that_has_received_no_large_block_leaves_the_streams_after_eight() -> TestResult {
     let parameters = Parameters { max_block_size: 6_000, ..Parameters::default() };
     let mut cluster =
