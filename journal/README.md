@@ -44,6 +44,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Detecting a connection that the kernel believes alive](data-path/dead-lanes.md)
 - [Name resolution and proxies](data-path/name-resolution.md)
 - [Catching up under load](data-path/catch-up-under-load.md)
+- [A slow validator that made no progress](data-path/slow-validators.md)
 - [Longer chunks and larger groups of signatures](data-path/chunk-size.md)
 - [Batches by column](data-path/column-encoding.md)
 - [Pacing and selection by matched identities](data-path/matching.md)

@@ -140,7 +140,7 @@ The limits are those of [40,000 trades/s](where-the-time-goes.md#the-table). The
 
 Before the kills, the host had left one or two validators only 0.4 to 0.8 of their two cores. In the worse run, two of them finalized no block for 9 and 17 s although they received 37 to 95 Mbit/s, and were 14 and 19 s behind when the quorum needed them.
 They resumed at about the time at which their protocol threads stopped handling the streams. The likely cause is a gap in the rule above: it takes the size of a block from those that the node holds, and these had assembled no large one yet.
-That is not confirmed.
+[A later analysis](../data-path/slow-validators.md) found that and two further causes, and covers the first three items below.
 
 ## What to do next
 
