@@ -37,7 +37,7 @@ fn create_entry(identity: u64, height: u64, delivery_start: u32) -> IndexEntry {
 
 /// Each block fills exactly two pages.
 fn create_block(height: u64) -> Vec<IndexEntry> {
-    (0..170).map(|index| create_entry(height * 1_000 + index, height, height as u32)).collect()
+    (0..194).map(|index| create_entry(height * 1_000 + index, height, height as u32)).collect()
 }
 
 fn insert_blocks(index: &DiskTradeIndex, last_height: u64) {
@@ -218,6 +218,66 @@ fn encoded_entry_equals_the_borsh_encoding_of_its_fields() {
         encode(&(entry.identity, entry.terms_digest, entry.delivery_start, entry.location));
     assert_eq!(encode(&entry), expected);
     assert_eq!(IndexEntry::from_bytes(&entry.to_bytes()), entry);
+}
+
+#[test]
+fn run_takes_42_bytes_per_entry() {
+    let directory = create_directory();
+    let entries = Vec::from_iter((0..97_000).map(|identity| create_entry(identity, 1, 2_000_000)));
+    open_index(&directory, 0).insert_entries(Height(1), &entries, NO_EXPIRY);
+    assert_eq!(get_file_length(&list_files(&directory, "run")[0]) / entries.len(), 42);
+}
+
+/// Each field is at the limit of the compact layout, or in a few entries just above it.
+#[test]
+fn entries_with_large_fields_survive_a_merge_and_a_reopen() {
+    let create_large_entry = |identity: u64| {
+        let get_excess = |remainder| u32::from(identity % 400 == remainder);
+        let height = u64::from(u32::MAX) + u64::from(get_excess(0));
+        let mut entry = create_entry(identity, height, 0xff_ffff + get_excess(1));
+        entry.location.leaf_index = 0xff_ffff + get_excess(2);
+        entry
+    };
+    let entries = Vec::from_iter((0..8_000).map(create_large_entry));
+    let directory = create_directory();
+    let mut index = open_index(&directory, 0);
+    index.set_min_synced_entry_count(1);
+    for (block, height) in entries.chunks(2_000).zip(1..) {
+        index.insert_entries(Height(height), block, NO_EXPIRY);
+    }
+    wait_until(|| directory.path().join("000000000001-000000000004.run").exists());
+    drop(index);
+    for has_summary in [true, false] {
+        if !has_summary {
+            fs::remove_file(&list_files(&directory, "summary")[0]).unwrap();
+        }
+        let index = open_index(&directory, 4);
+        assert!(list_entries(&index) == entries);
+        assert!(entries.iter().all(|&entry| index.find_entry(entry.identity) == Some(entry)));
+    }
+}
+
+/// The files are those of `create_summarized_index` with 170 entries per block, as a build without
+/// compact pages wrote them.
+#[test]
+fn wide_runs_and_their_summary_are_read_and_merged() {
+    let directory = create_directory();
+    let fixture_directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/wide-index");
+    for file in fs::read_dir(fixture_directory).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), directory.path().join(file.file_name())).unwrap();
+    }
+    let mut index = open_index(&directory, 5);
+    index.set_min_synced_entry_count(1);
+    let mut expected = Vec::from_iter((1..=5).flat_map(|h| create_block(h).into_iter().take(170)));
+    assert_eq!(list_entries(&index), expected);
+    assert!(expected.iter().all(|&entry| index.find_entry(entry.identity) == Some(entry)));
+
+    index.set_small_merge_ratio(0);
+    index.insert_entries(Height(6), &create_block(6), NO_EXPIRY);
+    wait_until(|| directory.path().join("000000000001-000000000006.run").exists());
+    drop(index);
+    expected.extend(create_block(6));
+    assert_eq!(list_entries(&open_index(&directory, 6)), expected);
 }
 
 #[test]

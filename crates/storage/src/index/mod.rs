@@ -45,7 +45,7 @@ const SMALL_MERGE_RATIOS: RangeInclusive<usize> = 5..=10;
 const MAX_EXPIRED_PERCENTS: RangeInclusive<usize> = 12..=28;
 /// `insert_entries` blocks when this many memtables wait for the one that is being flushed.
 const FLUSH_QUEUE_LENGTH: usize = 2;
-/// A smaller index takes under 3.3 GB of the page cache, and its filter passes so few absent identities
+/// A smaller index takes under 2.9 GB of the page cache, and its filter passes so few absent identities
 /// that a prefetch costs more than it saves.
 const MIN_PREFETCHED_ENTRY_COUNT: usize = 1 << 26;
 

@@ -1,17 +1,24 @@
 //! The encoding of index entries and of the checksummed pages that hold them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{IdentityDigest, IndexEntry, QuarterHour};
+use hinterland_types::{Height, IdentityDigest, IndexEntry, QuarterHour, ResultLocation};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const PAGE_LENGTH: usize = 4096;
-pub const ENTRIES_PER_PAGE: usize = 85;
 pub const ENTRY_LENGTH: usize = 48;
-const ENTRY_COUNT_OFFSET: usize = ENTRIES_PER_PAGE * ENTRY_LENGTH;
+const COMPACT_ENTRY_LENGTH: usize = 42;
+const ENTRY_COUNT_OFFSET: usize = 4080;
+pub const WIDE_ENTRIES_PER_PAGE: usize = ENTRY_COUNT_OFFSET / ENTRY_LENGTH;
+pub const COMPACT_ENTRIES_PER_PAGE: usize = ENTRY_COUNT_OFFSET / COMPACT_ENTRY_LENGTH;
+const LAYOUT_OFFSET: usize = ENTRY_COUNT_OFFSET + 1;
+/// The layout of earlier releases, and of a page with an entry that is not compactable.
+const WIDE_LAYOUT: u8 = 0;
+const COMPACT_LAYOUT: u8 = 1;
 const CHECKSUM_OFFSET: usize = PAGE_LENGTH - size_of::<u64>();
 
 pub type Page = [u8; PAGE_LENGTH];
 pub type EncodedEntry = [u8; ENTRY_LENGTH];
+type CompactEntry = [u8; COMPACT_ENTRY_LENGTH];
 
 /// A random value that never leaves the node. A participant can search for identities with chosen
 /// digest bits, but not for identities that collide under this salt.
@@ -59,29 +66,90 @@ pub fn decode_delivery_start(bytes: &EncodedEntry) -> QuarterHour {
     IndexEntry::from_bytes(bytes).delivery_start
 }
 
-/// Overwrites `page` with the next `ENTRIES_PER_PAGE` of `entries` or the rest, and returns them.
-/// `seed` binds the page to its run and its offset.
-pub fn encode_page<'a>(
-    page: &'a mut Page,
-    entries: &mut impl Iterator<Item = HashedEntry>,
-    seed: u64,
-) -> &'a [EncodedEntry] {
-    let slots = page[..ENTRY_COUNT_OFFSET].as_chunks_mut().0.iter_mut();
-    let mut entry_count = 0;
-    for (slot, entry) in slots.zip(entries) {
-        *slot = entry.bytes;
-        entry_count += 1;
+/// Returns whether `height` fits 32 bits, and `delivery_start` and `leaf_index` 24 bits each.
+#[inline]
+fn is_compactable(bytes: &EncodedEntry) -> bool {
+    let IndexEntry { delivery_start, location, .. } = IndexEntry::from_bytes(bytes);
+    location.height.0 >> u32::BITS == 0 && (delivery_start.0 | location.leaf_index) >> 24 == 0
+}
+
+/// Omits the high bytes of the last three fields, which [`is_compactable`] requires to be zero.
+#[inline]
+fn compact_entry(bytes: &EncodedEntry, output: &mut CompactEntry) {
+    output[..35].copy_from_slice(&bytes[..35]);
+    output[35..39].copy_from_slice(&bytes[36..40]);
+    output[39..].copy_from_slice(&bytes[44..47]);
+}
+
+/// The inverse of [`compact_entry`].
+#[inline]
+fn expand_entry(bytes: &CompactEntry) -> EncodedEntry {
+    // Whole words stay in registers. A load that spans narrower stores stalls the processor.
+    let read_word = |offset| u128::from_le_bytes(*bytes[offset..].first_chunk().expect("a word"));
+    let fields = read_word(COMPACT_ENTRY_LENGTH - 16) >> 48;
+    let location = ResultLocation {
+        height: Height(u64::from((fields >> 24) as u32)),
+        leaf_index: (fields >> 56) as u32,
+    };
+    let delivery_start = QuarterHour(fields as u32 & 0xff_ffff);
+    let (identity, terms_digest) = (IdentityDigest(read_word(0)), read_word(16));
+    IndexEntry { identity, terms_digest, delivery_start, location }.to_bytes()
+}
+
+/// The entries of a page. One of the two slices is empty.
+#[derive(Clone, Copy)]
+pub struct PageEntries<'a> {
+    wide: &'a [EncodedEntry],
+    compact: &'a [CompactEntry],
+}
+
+impl<'a> PageEntries<'a> {
+    /// Returns `None` if the page has an unknown layout or too many entries.
+    fn parse(page: &'a Page) -> Option<Self> {
+        let (slots, entry_count) = (&page[..ENTRY_COUNT_OFFSET], page[ENTRY_COUNT_OFFSET].into());
+        Some(match page[LAYOUT_OFFSET] {
+            WIDE_LAYOUT => Self { wide: slots.as_chunks().0.get(..entry_count)?, compact: &[] },
+            COMPACT_LAYOUT => Self { wide: &[], compact: slots.as_chunks().0.get(..entry_count)? },
+            _ => return None,
+        })
     }
-    page[entry_count * ENTRY_LENGTH..].fill(0);
-    page[ENTRY_COUNT_OFFSET] = entry_count as u8;
+
+    pub fn count(self) -> usize {
+        self.wide.len() + self.compact.len()
+    }
+
+    pub fn is_full(self) -> bool {
+        self.wide.len() == WIDE_ENTRIES_PER_PAGE || self.compact.len() == COMPACT_ENTRIES_PER_PAGE
+    }
+
+    #[inline]
+    pub fn iter(self) -> impl DoubleEndedIterator<Item = EncodedEntry> + 'a {
+        self.wide.iter().copied().chain(self.compact.iter().map(expand_entry))
+    }
+}
+
+/// Overwrites `page` with as many of the first `entries` as it holds, and returns them. `seed` binds
+/// the page to its run and its offset.
+pub fn encode_page<'a>(page: &'a mut Page, entries: &[EncodedEntry], seed: u64) -> PageEntries<'a> {
+    let mut entries = &entries[..entries.len().min(COMPACT_ENTRIES_PER_PAGE)];
+    let (layout, length) = if entries.iter().all(is_compactable) {
+        let slots = page.as_chunks_mut().0.iter_mut();
+        entries.iter().zip(slots).for_each(|(bytes, slot)| compact_entry(bytes, slot));
+        (COMPACT_LAYOUT, entries.len() * COMPACT_ENTRY_LENGTH)
+    } else {
+        entries = &entries[..entries.len().min(WIDE_ENTRIES_PER_PAGE)];
+        page[..size_of_val(entries)].copy_from_slice(entries.as_flattened());
+        (WIDE_LAYOUT, size_of_val(entries))
+    };
+    page[length..].fill(0);
+    (page[ENTRY_COUNT_OFFSET], page[LAYOUT_OFFSET]) = (entries.len() as u8, layout);
     let checksum = xxh3_64_with_seed(&page[..CHECKSUM_OFFSET], seed);
     page[CHECKSUM_OFFSET..].copy_from_slice(&checksum.to_le_bytes());
-    &page.as_chunks().0[..entry_count]
+    PageEntries::parse(page).expect("the page has a known layout")
 }
 
 /// Returns the entries of `page`, or `None` if it is damaged.
-pub fn decode_page(page: &Page, seed: u64) -> Option<&[EncodedEntry]> {
+pub fn decode_page(page: &Page, seed: u64) -> Option<PageEntries<'_>> {
     let (content, checksum) = page.split_at(CHECKSUM_OFFSET);
-    let entries = content.as_chunks().0.get(..page[ENTRY_COUNT_OFFSET].into());
-    entries.filter(|_| xxh3_64_with_seed(content, seed).to_le_bytes() == checksum)
+    PageEntries::parse(page).filter(|_| xxh3_64_with_seed(content, seed).to_le_bytes() == checksum)
 }

@@ -11,9 +11,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use hinterland_types::{Height, IdentityDigest, IndexEntry, QuarterHour, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::page::{self, ENTRIES_PER_PAGE, EncodedEntry, HashedEntry, IndexSalt, PAGE_LENGTH};
+use super::page::{
+    self, COMPACT_ENTRIES_PER_PAGE, HashedEntry, IndexSalt, PAGE_LENGTH, PageEntries,
+};
 use super::panic_on_error;
-use super::summary::{SUMMARY_EXTENSION, Summary};
+use super::summary::{LastPage, SUMMARY_EXTENSION, Summary};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files;
 
@@ -71,18 +73,23 @@ impl Run {
         salt: IndexSalt,
         heights: RunHeights,
         is_synced: bool,
-        mut entries: impl Iterator<Item = HashedEntry>,
+        entries: impl Iterator<Item = HashedEntry>,
     ) -> Result<Self> {
         let path = directory.join(heights.format_file_name()).with_extension("tmp");
         let file = File::create_new(&path).context("create", &path)?;
         let mut run = Self::new(path, file, salt, heights);
         let mut pages = [[0; PAGE_LENGTH]; BUFFER_PAGE_COUNT];
+        let mut entries = entries.map(|entry| entry.bytes).fuse();
+        let mut next_entries = Vec::with_capacity(COMPACT_ENTRIES_PER_PAGE);
         let mut is_complete = false;
         while !is_complete {
             let mut page_count = 0;
             while page_count < BUFFER_PAGE_COUNT && !is_complete {
                 let seed = run.get_page_seed(run.summary.fences.len());
-                let page_entries = page::encode_page(&mut pages[page_count], &mut entries, seed);
+                let missing_count = COMPACT_ENTRIES_PER_PAGE - next_entries.len();
+                next_entries.extend(entries.by_ref().take(missing_count));
+                let page_entries = page::encode_page(&mut pages[page_count], &next_entries, seed);
+                next_entries.drain(..page_entries.count());
                 is_complete = run.register_page(page_entries);
                 page_count += 1;
             }
@@ -119,10 +126,9 @@ impl Run {
             result => result?,
         };
         let mut page = [0; PAGE_LENGTH];
-        let entry_count = summary.entry_count;
-        let last_entries = self.read_page(entry_count / ENTRIES_PER_PAGE, &mut page);
-        let is_current =
-            last_entries.is_ok_and(|entries| entries.len() == entry_count % ENTRIES_PER_PAGE);
+        let LastPage { index, entry_count } = summary.last_page;
+        let is_current = (self.read_page(index, &mut page))
+            .is_ok_and(|entries| !entries.is_full() && entries.count() == entry_count);
         if is_current {
             (self.summary, self.is_summary_stored) = (summary, true.into());
         }
@@ -148,13 +154,15 @@ impl Run {
     }
 
     /// Returns whether the page is the last one.
-    fn register_page(&mut self, entries: &[EncodedEntry]) -> bool {
-        if let Some(entry) = entries.last() {
+    fn register_page(&mut self, entries: PageEntries) -> bool {
+        self.summary.last_page =
+            LastPage { index: self.summary.fences.len(), entry_count: entries.count() };
+        if let Some(entry) = &entries.iter().next_back() {
             self.summary.fences.push(self.salt.hash_entry(entry));
             self.summary.delivery_samples.push(page::decode_delivery_start(entry));
-            self.summary.entry_count += entries.len();
+            self.summary.entry_count += entries.count();
         }
-        let is_last = entries.len() < ENTRIES_PER_PAGE;
+        let is_last = !entries.is_full();
         if is_last {
             self.summary.fences.shrink_to_fit();
             self.summary.delivery_samples.shrink_to_fit();
@@ -181,7 +189,7 @@ impl Run {
     pub fn estimate_expired_count(&self, oldest_retained: QuarterHour) -> usize {
         let page_count =
             self.summary.delivery_samples.partition_point(|&start| start < oldest_retained);
-        self.summary.entry_count.min(page_count * ENTRIES_PER_PAGE)
+        self.summary.entry_count * page_count / self.summary.fences.len().max(1)
     }
 
     pub fn find_entry(&self, hash: u64, identity: IdentityDigest) -> Result<Option<IndexEntry>> {
@@ -189,7 +197,7 @@ impl Run {
         for page_index in self.find_pages(&(hash..=hash)) {
             let mut entries = self.read_page(page_index, &mut page)?.iter();
             if let Some(bytes) = entries.find(|bytes| page::decode_identity(bytes) == identity) {
-                return Ok(Some(IndexEntry::from_bytes(bytes)));
+                return Ok(Some(IndexEntry::from_bytes(&bytes)));
             }
         }
         Ok(None)
@@ -204,7 +212,7 @@ impl Run {
             buffered_pages: pages.start..pages.start,
             end_page_index: pages.end,
             buffer: Vec::new(),
-            entries: Vec::with_capacity(ENTRIES_PER_PAGE),
+            entries: Vec::with_capacity(COMPACT_ENTRIES_PER_PAGE),
             next_index: 0,
         }
     }
@@ -226,12 +234,12 @@ impl Run {
         self.remove_summary_on_error(result.context("read", &self.path))
     }
 
-    fn read_page<'a>(&self, index: usize, page: &'a mut page::Page) -> Result<&'a [EncodedEntry]> {
+    fn read_page<'a>(&self, index: usize, page: &'a mut page::Page) -> Result<PageEntries<'a>> {
         self.read_at_page(index, page)?;
         self.verify_page(index, page)
     }
 
-    fn verify_page<'a>(&self, index: usize, page: &'a page::Page) -> Result<&'a [EncodedEntry]> {
+    fn verify_page<'a>(&self, index: usize, page: &'a page::Page) -> Result<PageEntries<'a>> {
         let result = page::decode_page(page, self.get_page_seed(index))
             .ok_or_else(|| io::Error::other(format!("page {index} has a wrong checksum")));
         self.remove_summary_on_error(result.context("read", &self.path))
@@ -274,7 +282,7 @@ impl RunIterator<'_> {
         let salt = self.run.salt;
         let entries = self.run.verify_page(page_index, page)?;
         self.entries.clear();
-        self.entries.extend(entries.iter().map(|bytes| HashedEntry::new(salt, bytes)));
+        self.entries.extend(entries.iter().map(|bytes| HashedEntry::new(salt, &bytes)));
         self.entries.truncate(self.entries.partition_point(|e| e.hash <= *self.hashes.end()));
         self.next_index = self.entries.partition_point(|e| e.hash < *self.hashes.start());
         Ok(())
