@@ -37,6 +37,8 @@ struct Args {
     trades_per_block: u64,
     #[arg(long, value_name = "N", default_value_t = 0)]
     archives: u16,
+    #[arg(long, value_name = "N", default_value_t = DevnetOptions::default().participant_count)]
+    participants: u16,
     /// Delivers each trade within an hour of its block. By default every identity is still retained.
     #[arg(long)]
     expire: bool,
@@ -172,6 +174,7 @@ fn main() -> Result<()> {
         producer_count: 2,
         leader_count: 2,
         archive_count: args.archives,
+        participant_count: args.participants,
         parameters,
         genesis_age: Duration::from_millis(age_ms),
         ..DevnetOptions::default()
