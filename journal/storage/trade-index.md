@@ -84,6 +84,19 @@ The aim was 0.3 µs for the index and the journal together. They take about 0.55
 and by their share of the samples 0.08 for the filter's probe and 0.06 for the memtable's insert. The largest remaining
 costs are loops over memory that is not in the processor's cache.
 
+## Entries of 42 bytes
+
+`members-one-core` stored 132 to 134 bytes per trade, against a limit of 130. An entry had 16 bytes for its delivery, height and leaf index, of which 10 suffice until the year 2448, for 2³² blocks and for 2²⁴ results in a block.
+Both digests keep their 16 bytes. The benchmark now stores 126 bytes, in one run. In one network with 2,000 members at 40,000 trades/s, three validators with the old pages used 7.20, 7.06 and 6.90 s of CPU time, and three with the new ones 7.08, 7.12 and 6.88 s.
+
+Each page names its layout, and one with a value that does not fit keeps the old one. So there is no new limit, and no migration: the old pages are valid, and the next merge converts them.
+
+| Not built | Reason |
+|---|---|
+| One layout per run | A merge would have to know in advance that every entry fits, so the output of an old run would stay wide for ever |
+| 40 bytes, with values relative to a base in each page | It saves 2 more bytes, which the limit does not need |
+| Scanning the old runs, instead of reading their summaries | The first start of the new release would read the whole index |
+
 ## What misses the target
 
 A single miss in a large filter waits for memory, so only batches reach 0.1 µs. With 260 million entries the filter has
