@@ -66,6 +66,8 @@ The [loss of a paused node's sessions](dead-lanes.md) was the suspected cause of
 With the patch the last node needed over 20 s, 26 s and 15 s, and without it over 22 s, 21 s and 12 s. The first pair lacked the floor above, and the chain collapsed in the second. The load average was 180 to 260, so these runs show only that keeping the sessions is no large gain.
 A node that keeps them has 12 s of obsolete messages to process instead of handshakes. Nothing was changed there.
 
+Two later runs of each build took 6 to 10 s with `d178784`, 7 to 14 s with `edb5b93b` and up to 8 s with `7b1e617b`. The chain was overloaded in five of the six, so they show no difference either.
+
 ## Why the loss of a third raises p99
 
 With f validators down, every vote of the others is needed. The simulator separates the effects, with 100 validators in four regions at 3,000 trades/s for 20 s:
