@@ -51,6 +51,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Acknowledgements through one collector per group](data-path/collected-acknowledgements.md)
 - [Huge pages and the allocator's purge delay](data-path/huge-pages.md)
 - [Why a long overload filled the pool](data-path/long-overloads.md)
+- [Why pacing locked at a low rate](data-path/pacing-lock.md)
 - [Relayed heartbeats, and finality proofs that are rarely forwarded](data-path/relayed-heartbeats.md)
 - [Rows and relayed manifests: a producer's egress with 1,000 validators](data-path/rows.md)
 

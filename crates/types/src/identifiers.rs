@@ -63,7 +63,7 @@ define_byte_string!(
 
 impl Nonce {
     /// A greater difference means that the sequence numbers are random, as those of release 0.1.0 are.
-    const MAX_SEQUENCE_DISTANCE: u16 = 256;
+    const MAX_SEQUENCE_DISTANCE: u16 = 1_024;
 
     /// Replaces the first ten bytes. The other six stay random, because a batch's salts derive from them.
     pub fn with_sequence_number(mut self, session: SessionId, sequence_number: u16) -> Self {

@@ -31,15 +31,8 @@ impl Producer {
         if is_streamed || self.queue.contains_batch(&batch) || self.pool.is_executed(&batch) {
             return Ok(());
         }
-        let bytes_per_s = self.quorum.get_bytes_per_s(self.stream.id);
-        let capacity_bytes = BASE_WINDOW_BYTES + self.stream.estimate_batch_bytes(bytes_per_s);
         let queued = QueuedBatch::new(context, batch);
-        // Everyone waits for the largest signers, so their queues must outlast their clients' backoff.
-        let extra_bytes = self.unmatched.get_proportional_share(context, signer, capacity_bytes)
-            + usize::from(self.unmatched.is_mostly_matched(&queued))
-                * MATCHING_BATCH_COUNT
-                * length;
-        if !self.queue.has_capacity(&queued.batch, capacity_bytes, extra_bytes) {
+        if !self.has_capacity(context, &queued) {
             context.counters.refused_batch_count += 1;
             return Err(SubmissionError::Overloaded {
                 signer,
@@ -51,6 +44,31 @@ impl Producer {
         }
         self.queue.push_batch(queued);
         Ok(())
+    }
+
+    fn has_capacity(&self, context: &Context, queued: &QueuedBatch) -> bool {
+        let batch = &queued.batch;
+        let bytes_per_s = self.quorum.get_bytes_per_s(self.stream.id);
+        let capacity_bytes = BASE_WINDOW_BYTES + self.stream.estimate_batch_bytes(bytes_per_s);
+        // Everyone waits for the largest signers, so their queues must outlast their clients' backoff.
+        let share_bytes =
+            self.unmatched.get_proportional_share(context, batch.signer(), capacity_bytes);
+        if self.queue.has_capacity(batch, capacity_bytes, share_bytes) {
+            return true;
+        }
+        // Batches that are ahead may be waiting for this one, so they must not keep it out.
+        let congestion = self.get_congestion(context);
+        let is_ahead = |queued: &QueuedBatch| self.unmatched.is_ahead(context, queued, congestion);
+        let is_matched = self.unmatched.is_mostly_matched(context, queued);
+        let matching_bytes =
+            usize::from(is_matched) * MATCHING_BATCH_COUNT * batch.encoded_length();
+        !is_ahead(queued)
+            && self.queue.is_within_share(
+                batch.signer(),
+                capacity_bytes,
+                share_bytes + matching_bytes,
+                is_ahead,
+            )
     }
 
     pub fn find_omission_start(&self, store: &ChunkStore) -> Option<Instant> {

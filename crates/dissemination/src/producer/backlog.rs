@@ -1,11 +1,9 @@
 //! The limits on the *backlog*: the batches in the streams that no final block has executed.
 
-use hinterland_types::{ProducerIndex, Role};
+use hinterland_types::{Batch, ProducerIndex, Role};
 
 use super::Producer;
 use super::pool::{Pool, get_size};
-use super::queued_batch::QueuedBatch;
-use super::unmatched::Unmatched;
 use crate::context::Context;
 
 /// The streams together hold this many blocks of unexecuted batches.
@@ -47,18 +45,22 @@ impl Producer {
 
 impl BacklogLimits {
     /// A full backlog holds back neither a stream nor a signer that stays within an equal share of it.
-    pub fn has_space(&self, pool: &Pool, unmatched: &Unmatched, queued: &QueuedBatch) -> bool {
+    pub fn has_space(
+        &self,
+        pool: &Pool,
+        batch: &Batch,
+        is_mostly_matched: impl Fn() -> bool,
+    ) -> bool {
         let &Self { producer, producer_count, total_limit, reserve, signer_limit } = self;
-        let signer = queued.batch.signer();
+        let signer = batch.signer();
         let own_size = pool.get_producer_size(producer);
         let signer_share = total_limit / 2 / (pool.count_signers() + 1);
         let signer_size = pool.get_signer_size(signer);
         let is_below = |limit| pool.size() < limit || own_size < limit / producer_count;
         let has_space = is_below(total_limit)
-            || (signer_size + get_size(&queued.batch) <= signer_share
-                && own_size < 2 * total_limit)
+            || (signer_size + get_size(batch) <= signer_share && own_size < 2 * total_limit)
             || (signer_size < signer_share && is_below(total_limit + reserve / 4))
-            || (is_below(total_limit + reserve) && unmatched.is_mostly_matched(queued));
+            || (is_below(total_limit + reserve) && is_mostly_matched());
         // Other streams may hold forgeries in the signer's name, so they never stop it entirely.
         has_space
             && (signer_size < signer_limit

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_types::clock::Instant;
-use hinterland_types::{Authority, Batch};
+use hinterland_types::{Authority, Batch, Role};
 
 use super::outcomes::InclusionLimit;
 use super::pacing::Congestion;
@@ -24,6 +24,8 @@ const FULL_BACKLOG_BLOCK_COUNT: usize = 2;
 const CONGESTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval at which paused signers and deferred batches get another turn.
 const DEFERRAL_TIME: Duration = Duration::from_millis(50);
+/// The other producers learn of a batch within about this many of those intervals.
+const EXCESS_INTERVAL_COUNT: usize = 3;
 
 impl Producer {
     /// Returns when to call `send_due_chunks`. A queue that is due waits for an acknowledgement or a block.
@@ -44,9 +46,13 @@ impl Producer {
         if context.now() >= self.resume_at {
             self.resume_at = context.now() + DEFERRAL_TIME;
             self.queue.resume_batches();
+            self.recent_excess -= self.recent_excess.div_ceil(EXCESS_INTERVAL_COUNT);
             let size_limit = self.get_size_limit(context, &[]);
-            if self.quorum.is_saturated(context) || self.pool.size() > size_limit {
-                self.congested_until = context.now() + CONGESTION_TIMEOUT;
+            if self.pool.size() > size_limit {
+                self.backlogged_until = context.now() + CONGESTION_TIMEOUT;
+            }
+            if self.quorum.is_saturated(context) {
+                self.saturated_until = context.now() + CONGESTION_TIMEOUT;
             }
         }
         let run_bytes = self.stream.estimate_run_bytes();
@@ -79,7 +85,7 @@ impl Producer {
                 }
                 let run = self.stream.write_run(context, store, batches);
                 self.pool.insert_run(context.now(), &run, true);
-                run.batches.iter().for_each(|batch| self.record_verified_copy(context, batch));
+                run.batches.iter().for_each(|batch| self.unmatched.record_batch(context, batch));
             }
             let relays = relays.get_or_insert_with(|| {
                 Relays::select(context, &self.quorum, id, &store.streams[&id])
@@ -96,14 +102,17 @@ impl Producer {
         let backlog = self.get_backlog_limits(context);
         let congestion = self.get_congestion(context);
         while self.queue.peek_batch().is_some() {
+            // The other producers may have used as much of the space as this one.
+            let excess = self.recent_excess * context.chain.count_nodes(Role::Producer);
+            let has_spare_space = self.unmatched.has_spare_space(context, congestion, excess);
+            let is_matched =
+                |queued: &QueuedBatch| self.unmatched.is_mostly_matched(context, queued);
             let is_eligible = |queued: &QueuedBatch| {
-                backlog.has_space(&self.pool, &self.unmatched, queued)
-                    && !self.unmatched.is_ahead(context, queued, congestion)
+                backlog.has_space(&self.pool, &queued.batch, || is_matched(queued))
+                    && (has_spare_space || !self.unmatched.is_ahead(context, queued, congestion))
             };
             // Without sequence numbers, only its counterparts show which batch is the oldest.
-            let is_awaited = |queued: &QueuedBatch| {
-                self.unmatched.is_mostly_matched(queued) && is_eligible(queued)
-            };
+            let is_awaited = |queued: &QueuedBatch| is_matched(queued) && is_eligible(queued);
             let has_awaited =
                 congestion != Congestion::None && self.queue.promote_batch(is_awaited);
             if !has_awaited && !self.queue.promote_batch(is_eligible) {
@@ -118,6 +127,9 @@ impl Producer {
             if self.must_defer(context, &queued.batch, &batches) {
                 self.queue.defer_batch(queued);
             } else {
+                if has_spare_space && self.unmatched.is_ahead(context, &queued, congestion) {
+                    self.recent_excess += queued.batch.trade_count();
+                }
                 self.queue.release_batch(&queued.batch);
                 byte_count += queued.batch.encoded_length();
                 batches.push(queued.batch);
@@ -126,11 +138,13 @@ impl Producer {
         batches
     }
 
-    fn get_congestion(&self, context: &Context) -> Congestion {
+    pub(super) fn get_congestion(&self, context: &Context) -> Congestion {
         if self.pool.size() > FULL_BACKLOG_BLOCK_COUNT * self.get_size_limit(context, &[]) {
             Congestion::FullBacklog
-        } else if context.now() < self.congested_until {
-            Congestion::Recent
+        } else if context.now() < self.saturated_until {
+            Congestion::SaturatedLinks
+        } else if context.now() < self.backlogged_until {
+            Congestion::RecentBacklog
         } else {
             Congestion::None
         }

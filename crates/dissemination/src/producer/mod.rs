@@ -62,8 +62,11 @@ pub(crate) struct Producer {
     flush_at: Instant,
     /// When the paused signers and the deferred batches get another turn.
     resume_at: Instant,
-    /// Until when signers are paced, unless congestion continues.
-    congested_until: Instant,
+    /// When each kind of congestion ends, unless it continues.
+    backlogged_until: Instant,
+    saturated_until: Instant,
+    /// The confirmations that have lately entered the stream although their signers were ahead.
+    recent_excess: usize,
     stream: OwnStream,
     quorum: QuorumTracker,
     overdue: OverdueMonitor,
@@ -83,7 +86,9 @@ impl Producer {
             queue: Queue::default(),
             flush_at: Instant::default(),
             resume_at: Instant::default(),
-            congested_until: Instant::default(),
+            backlogged_until: Instant::default(),
+            saturated_until: Instant::default(),
+            recent_excess: 0,
             stream: OwnStream::new(index, stream_key, compresses_runs),
             quorum: QuorumTracker::default(),
             overdue: OverdueMonitor::default(),
@@ -150,17 +155,10 @@ impl Producer {
             for (batch_index, &is_valid) in verdicts.iter().enumerate() {
                 if !is_valid {
                     self.pool.remove_candidate((*id, batch_index));
-                } else if let Some(batch) = self.pool.mark_verified((*id, batch_index)).cloned() {
-                    self.record_verified_copy(context, &batch);
+                } else if let Some(batch) = self.pool.mark_verified((*id, batch_index)) {
+                    self.unmatched.record_batch(context, batch);
                 }
             }
-        }
-    }
-
-    /// Counts the confirmations of `batch`, unless the pool holds an earlier verified copy.
-    fn record_verified_copy(&mut self, context: &Context, batch: &Batch) {
-        if self.pool.count_verified_copies(batch) == 1 {
-            self.unmatched.record_batch(context, batch);
         }
     }
 
@@ -187,11 +185,7 @@ impl Producer {
         }
         self.recent_sizes.push_front(header.confirmation_count);
         self.recent_sizes.truncate(RECENT_SIZE_COUNT);
-        for batch in block.batches() {
-            if self.pool.count_verified_copies(batch) == 0 {
-                self.unmatched.record_batch(context, batch);
-            }
-        }
+        block.batches().iter().for_each(|batch| self.unmatched.record_final_batch(context, batch));
         self.unmatched.handle_final_block();
         self.pool.remove_final_batches(&context.chain, block);
         self.queue.remove_matching(|batch| {

@@ -94,10 +94,6 @@ impl Pool {
         copies.filter(move |(_, copy)| copy.batch.signature() == batch.signature())
     }
 
-    pub fn count_verified_copies(&self, batch: &Batch) -> usize {
-        self.iter_copies(batch).filter(|(_, copy)| copy.is_verified).count()
-    }
-
     /// Inserts the batches of `run` that are neither executed nor already in their stream.
     pub fn insert_run(&mut self, now: Instant, run: &Run, is_verified: bool) {
         let last_chunk = ChunkId { stream: run.stream, index: run.indexes.end - 1 };

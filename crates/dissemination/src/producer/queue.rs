@@ -107,13 +107,34 @@ impl Queue {
             capacity_bytes *= OVERTAKEN_CAPACITY_FACTOR;
         }
         let signer_bytes = queue.map_or(0, |queue| queue.byte_count);
-        let is_below_share =
-            signer_bytes <= capacity_bytes / (self.signers.len() + 1) + extra_bytes;
+        let is_below_share = signer_bytes <= self.get_equal_share(capacity_bytes) + extra_bytes;
         let is_small = queue.is_some_and(|queue| {
             SMALL_BATCH_DIVISOR * batch.encoded_length() * queue.batches.len() < queue.ready_bytes
         });
         self.byte_count < MAX_TOTAL_BYTES
             && (self.byte_count < capacity_bytes || is_below_share || is_small)
+    }
+
+    /// Returns whether `signer` is within an equal share plus `extra_bytes`, apart from its batches that are
+    /// `is_exempt`. Such exemptions may fill half of `MAX_TOTAL_BYTES`.
+    pub fn is_within_share(
+        &self,
+        signer: Name,
+        capacity_bytes: usize,
+        extra_bytes: usize,
+        is_exempt: impl Fn(&QueuedBatch) -> bool,
+    ) -> bool {
+        let is_within_share = |queue: &SignerQueue| {
+            let exempt = queue.batches.iter().filter(|queued| is_exempt(queued));
+            let exempt_bytes: usize = exempt.map(|queued| queued.batch.encoded_length()).sum();
+            queue.byte_count - exempt_bytes <= self.get_equal_share(capacity_bytes) + extra_bytes
+        };
+        self.byte_count < MAX_TOTAL_BYTES / 2
+            && self.signers.get(&signer).is_none_or(is_within_share)
+    }
+
+    fn get_equal_share(&self, capacity_bytes: usize) -> usize {
+        capacity_bytes / (self.signers.len() + 1)
     }
 
     pub fn get_oldest_admission(&self) -> Option<Instant> {

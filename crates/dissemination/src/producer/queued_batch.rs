@@ -1,5 +1,6 @@
 //! An admitted batch, with the sample of its trades from which pacing estimates its effect.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -17,6 +18,18 @@ pub(super) struct SampledTrade {
     pub counterparty: Option<usize>,
 }
 
+/// An estimate of what a batch would change by entering the stream, in confirmations.
+#[derive(Clone, Copy)]
+pub(super) struct Effect {
+    pub match_count: usize,
+    pub is_mostly_matched: bool,
+    /// What it would add to its signer's surplus.
+    pub addition: usize,
+    /// The same, including the confirmations that would seem to be withheld.
+    pub gross_addition: usize,
+    pub expires_at: Instant,
+}
+
 #[derive(Clone)]
 pub(super) struct QueuedBatch {
     pub batch: Arc<Batch>,
@@ -25,6 +38,7 @@ pub(super) struct QueuedBatch {
     pub signer_index: Option<usize>,
     /// Sorted by counterparty. It is empty for withdrawals, which neither match nor await anything.
     pub sample: Vec<SampledTrade>,
+    pub effect: Cell<Option<Effect>>,
 }
 
 impl QueuedBatch {
@@ -43,7 +57,8 @@ impl QueuedBatch {
             }
         }));
         sample.sort_by_key(|trade| trade.counterparty);
-        Self { batch, admitted_at: context.now(), signer_index: find_index(signer), sample }
+        let signer_index = find_index(signer);
+        Self { batch, admitted_at: context.now(), signer_index, sample, effect: Cell::new(None) }
     }
 
     /// Returns the number of trades for which `sampled_count` trades of the sample stand.

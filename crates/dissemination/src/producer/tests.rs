@@ -342,6 +342,49 @@ fn full_backlog_is_not_scanned_after_each_event_and_delays_no_eligible_batch() {
     assert!(!producer.queue.contains_batch(&blocked));
 }
 
+/// Returns the confirmations by `signer` of the `number`th 1,000 trades between participants 0 and 1.
+fn sign_confirmations(signer: u16, number: usize) -> Arc<Batch> {
+    let create_trade = |index| FIXTURE.create_trade(&format!("{number:09}-{index:030}"), 0, 1);
+    let trades = (0..1_000).map(create_trade).collect();
+    FIXTURE.sign_batch(get_utility_name(signer), Slot(NEW_EXPIRY), trades)
+}
+
+#[test]
+fn batches_that_are_ahead_do_not_keep_the_batch_out_that_the_counterparty_waits_for() {
+    let mut context = create_context();
+    let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into(), false);
+    producer.saturated_until = context.now() + Duration::from_secs(1);
+    // The batches 5 to 24 of participant 0 were refused, and its later ones have overtaken them.
+    for (signer, numbers) in [(0, 0..5), (1, 0..25), (0, 25..50)] {
+        for number in numbers {
+            producer.unmatched.record_batch(&context, &sign_confirmations(signer, number));
+        }
+    }
+    (50..70).for_each(|number| push_batch(&mut producer.queue, sign_confirmations(0, number)));
+    let mut is_admitted =
+        |number| producer.submit_batch(&mut context, sign_confirmations(0, number)).is_ok();
+    assert!(!is_admitted(70));
+    let admitted_count = (5..25).filter(|&number| is_admitted(number)).count();
+    assert!((5..10).contains(&admitted_count), "admitted_count is {admitted_count}");
+}
+
+#[test]
+fn batch_that_has_left_the_pool_before_its_final_block_does_not_become_unmatched_again() {
+    let mut context = create_context();
+    let mut store = ChunkStore::default();
+    let mut producer = Producer::new(ProducerIndex(0), hinterland_types::Hash::ZERO.into(), false);
+    let [first, second] = [0, 1].map(|signer| create_batch(signer, 10, NEW_EXPIRY));
+    producer.send_due_chunks(&mut context, &mut store);
+    for batch in [&first, &second] {
+        producer.submit_batch(&mut context, batch.clone()).unwrap();
+    }
+    producer.send_queued_batches(&mut context, &mut store, 1);
+    // This happens to another stream's batch if that stream's producer learns of the block first.
+    producer.pool.remove_matching(|_, batch| *batch == *first);
+    producer.handle_final_block(&mut context, &mut store, &sign_block(1, 20, vec![first, second]));
+    assert_eq!(producer.get_statistics(&context).unmatched_count, 0);
+}
+
 #[test]
 fn partial_chunk_waits_longer_before_a_slot_only_with_many_members_in_one_region() {
     let crowded = Fixture::new(&FixtureConfig { participant_count: 600, ..Default::default() });

@@ -1,13 +1,14 @@
 //! The confirmations in the streams and in recent blocks whose counterparts are in no stream yet.
 //!
 //! Each is pending, or becomes pending unless its counterpart reaches the same block. A participant's
-//! *surplus* counts those of its confirmations that their counterparties are on course to match.
+//! *surplus* counts those of its confirmations that their counterparties are on course to match, and its
+//! *deficit* is the part of the others' surpluses that it has yet to match.
 
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, IdentityDigest, Intent, Nonce, count_quota_units};
+use hinterland_types::{Batch, BatchId, IdentityDigest, Intent, Nonce, count_quota_units};
 
 use super::readiness::{BatchNumber, Readiness};
 use crate::context::Context;
@@ -61,24 +62,46 @@ impl Pair {
 #[derive(Default, Clone, Copy)]
 pub(super) struct Participant {
     pub surplus: usize,
-    /// Includes the confirmations that seem to be withheld.
+    pub deficit: usize,
+    /// Its surplus, and the confirmations that seem to be withheld.
     pub unmatched_count: usize,
     /// Counts the trades of which it has confirmed either the first or the second side.
     pub recent_match_count: usize,
     /// When its latest batch entered a stream.
     pub streamed_at: Option<Instant>,
     /// The nonce of its batch with the greatest sequence number, or of a later one of another session.
-    pub latest_nonce: Option<Nonce>,
+    latest_nonce: Option<Nonce>,
+    /// The batches before `latest_nonce` that are in no stream. Some never arrive, so this count decays.
+    gap_count: usize,
     /// When a counterparty last matched one of its confirmations.
     pub matched_at: Instant,
 }
 
-/// Sums over all participants. Except for `surplus`, they are as of the latest final block.
+impl Participant {
+    /// Returns how many of its batches precede the one with `nonce`, and are in no stream.
+    pub fn count_preceding_batches(&self, nonce: Nonce) -> usize {
+        match self.latest_nonce.map_or(0, |latest| nonce.get_sequence_distance(latest)) {
+            distance @ 1.. => self.gap_count + distance as usize - 1,
+            _ => 0,
+        }
+    }
+
+    fn record_nonce(&mut self, nonce: Nonce) {
+        if self.latest_nonce.is_some_and(|latest| latest.get_sequence_distance(nonce) > 0) {
+            self.gap_count = self.gap_count.saturating_sub(1);
+        } else {
+            self.gap_count = self.count_preceding_batches(nonce);
+            self.latest_nonce = Some(nonce);
+        }
+    }
+}
+
+/// Sums over all participants.
 #[derive(Default, Clone, Copy)]
 pub(super) struct Totals {
     pub surplus: usize,
     pub recent_match_count: usize,
-    /// The participants with a surplus or a recent match.
+    /// The participants with a surplus or a recent match, as of the latest final block.
     pub active_count: usize,
 }
 
@@ -88,6 +111,8 @@ pub(super) struct Unmatched {
     confirmations: HashMap<u64, Confirmation>,
     /// The quota that they use once they are all pending.
     unit_count: usize,
+    /// The `block_number` at which each batch was recorded, until a final block executes it.
+    recorded_batches: HashMap<BatchId, u32>,
     pairs: HashMap<PairKey, Pair>,
     /// By participant index.
     participants: Vec<Participant>,
@@ -131,17 +156,29 @@ impl Unmatched {
         self.pairs.get(&[signer as u32, counterparty as u32]).copied().unwrap_or_default()
     }
 
-    /// Records a verified batch that has entered a stream or a final block for the first time.
+    /// Records a verified batch of a stream. Each batch counts once, because a confirmation that counted
+    /// again after its match would wait for a counterpart that never comes.
     pub fn record_batch(&mut self, context: &Context, batch: &Batch) {
+        if self.recorded_batches.insert(batch.id(), self.block_number).is_none() {
+            self.record_confirmations(context, batch);
+        }
+    }
+
+    /// Records a batch of a final block. The pool accepts no further copy of it.
+    pub fn record_final_batch(&mut self, context: &Context, batch: &Batch) {
+        if self.recorded_batches.remove(&batch.id()).is_none() {
+            self.record_confirmations(context, batch);
+        }
+    }
+
+    fn record_confirmations(&mut self, context: &Context, batch: &Batch) {
         let directory = &context.directory;
         let Some(signer) = directory.find_participant_index(batch.signer()) else { return };
         let Ok(trades) = batch.resolve_trades(&context.chain, directory) else { return };
         self.participants.resize(directory.participants().len(), Participant::default());
         let participant = &mut self.participants[signer];
         participant.streamed_at = Some(context.now());
-        let is_later = |latest: &Nonce| latest.get_sequence_distance(batch.nonce()) > 0;
-        participant.latest_nonce =
-            participant.latest_nonce.filter(is_later).or(Some(batch.nonce()));
+        participant.record_nonce(batch.nonce());
         let is_withdrawal = batch.intent() == Intent::Withdraw;
         let has_space = self.confirmations.len() < MAX_UNMATCHED_COUNT;
         let batch_number = self.readiness.get_next_number();
@@ -158,6 +195,7 @@ impl Unmatched {
                     counts.unmatched_count += 1;
                     self.participants[signer].unmatched_count += 1;
                     self.participants[signer].surplus += usize::from(is_awaited);
+                    self.participants[counterparty].deficit += usize::from(is_awaited);
                     self.totals.surplus += usize::from(is_awaited);
                     awaited_count += usize::from(is_awaited);
                     let awaiting_batch = is_awaited.then_some(batch_number);
@@ -199,14 +237,17 @@ impl Unmatched {
             self.readiness.record_match(now, number);
         }
         let pair = self.pairs.get_mut(&confirmation.pair).expect("every confirmation is counted");
-        let first_signer = &mut self.participants[confirmation.pair[0] as usize];
         let old_surplus = pair.get_surplus();
         pair.unmatched_count -= 1;
-        first_signer.unmatched_count -= 1;
         pair.recent_match_count += usize::from(second_signer.is_some());
+        let counterparty = &mut self.participants[confirmation.pair[1] as usize];
+        counterparty.deficit = counterparty.deficit - old_surplus + pair.get_surplus();
+        let first_signer = &mut self.participants[confirmation.pair[0] as usize];
+        first_signer.unmatched_count -= 1;
         first_signer.surplus = first_signer.surplus - old_surplus + pair.get_surplus();
         self.totals.surplus = self.totals.surplus - old_surplus + pair.get_surplus();
         if let Some(index) = second_signer {
+            self.totals.recent_match_count += 2;
             first_signer.matched_at = now;
             first_signer.recent_match_count += 1;
             self.participants[index].recent_match_count += 1;
@@ -219,17 +260,19 @@ impl Unmatched {
             self.remove_old_confirmations();
         }
         for participant in &mut self.participants {
-            (participant.surplus, participant.unmatched_count) = (0, 0);
+            (participant.surplus, participant.deficit, participant.unmatched_count) = (0, 0, 0);
             decay_count(&mut participant.recent_match_count);
+            decay_count(&mut participant.gap_count);
         }
-        self.pairs.retain(|key, pair| {
+        self.totals = Totals::default();
+        self.pairs.retain(|&key, pair| {
             decay_count(&mut pair.recent_match_count);
-            let signer = &mut self.participants[key[0] as usize];
-            signer.surplus += pair.get_surplus();
-            signer.unmatched_count += pair.unmatched_count;
+            let [signer, counterparty] = key.map(|index| index as usize);
+            self.participants[signer].surplus += pair.get_surplus();
+            self.participants[signer].unmatched_count += pair.unmatched_count;
+            self.participants[counterparty].deficit += pair.get_surplus();
             pair.unmatched_count + pair.recent_match_count > 0
         });
-        self.totals = Totals::default();
         for &Participant { surplus, recent_match_count, .. } in &self.participants {
             self.totals.surplus += surplus;
             self.totals.recent_match_count += recent_match_count;
@@ -248,6 +291,7 @@ impl Unmatched {
             }
             !is_old
         });
+        self.recorded_batches.retain(|_, number| self.block_number.wrapping_sub(*number) < MAX_AGE);
         self.confirmations.shrink_to(8 * self.confirmations.len());
         self.pairs.shrink_to(8 * self.pairs.len());
     }

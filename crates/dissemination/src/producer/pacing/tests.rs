@@ -52,7 +52,8 @@ impl Streams {
     fn is_batch_ahead(&self, batch: Arc<Batch>, is_congested: bool) -> bool {
         let queued = QueuedBatch::new(&create_context(), batch);
         let congestion = if is_congested { Congestion::FullBacklog } else { Congestion::None };
-        self.unmatched.is_ahead(&self.context, &queued, congestion)
+        !self.unmatched.has_spare_space(&self.context, congestion, 0)
+            && self.unmatched.is_ahead(&self.context, &queued, congestion)
     }
 }
 
@@ -212,12 +213,16 @@ fn only_the_next_batch_of_a_signer_may_use_up_its_allowance() {
         let key = &FIXTURE.member_keys[&content.signer];
         Arc::new(Batch::sign(&FIXTURE.chain, key, BatchContent { nonce, ..content }))
     };
-    for number in [5, 3] {
-        streams.unmatched.record_batch(&streams.context, &sign_numbered(number, 1));
-    }
-    let is_ahead = |(number, size)| streams.is_batch_ahead(sign_numbered(number, size), true);
     let cases = [(4, 1_000), (6, 1_000), (7, 1_000), (7, 50)];
-    assert_eq!(cases.map(is_ahead), [false, false, true, false]);
+    for (numbers, expected) in
+        [(vec![1, 2, 5, 3], [false, true, true, false]), (vec![4], [false, false, true, false])]
+    {
+        for &number in &numbers {
+            streams.unmatched.record_batch(&streams.context, &sign_numbered(number, 1));
+        }
+        let is_ahead = |(number, size)| streams.is_batch_ahead(sign_numbered(number, size), true);
+        assert_eq!(cases.map(is_ahead), expected, "numbers are {numbers:?}");
+    }
 }
 
 #[test]
