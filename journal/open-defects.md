@@ -72,7 +72,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | On links of 5 Mbit/s, an emptied validator fetches an answer up to four times. A snapshot with 180 million identities has 8.6 GB, so it cannot arrive in 25 s | [Simulator and computation](data-path/catch-up-under-load.md) |
 | In an overload on one core, goodput is below the rate that the same validators sustain | [One machine](data-path/matching.md) |
 | After a release activates, trades wait about 1.2 s beyond the gap | [Simulator](clients/overtaken-batches.md). Real processes waited 3 to 5 s before that change |
-| An overload made of bursts fills the pool, because bursts look like withheld trades. Producers have no exact check against the ledger's pool | [One machine](data-path/long-overloads.md) |
+| Producers have no exact check against the ledger's pool. Bursts look like withheld trades, and an overload made of them keeps about 200,000 confirmations unmatched. It has not been run with 2,000 members beyond their capacity | [One machine](data-path/pacing-lock.md) |
 | At 3,000 trades/s a validator needs 93 MiB instead of 53. Huge pages are the suspect | [One machine](measurements/capacity-targets-again.md) |
 | Two files of 1,000,000 trades in opposite order once ended with `quota_exceeded` and `unknown`, on two cores that a compiler shared. They settled with CPU priority. The same lock of pacing is a suspect | One of two runs of `2ce0b7b` |
 | After a fork, emptying an archive's data directory may leave the abandoned branch in its bucket. `status` can pass while a copied bucket lacks packs older than the newest 256. | Reading by a tester (a model) |

@@ -52,3 +52,8 @@ which now fall to the same level in every run, and the tests are the better evid
   That drift is what exposed both real causes.
 - The fixed budget in every state passed at full size. On the simulator's saturated links it left 129,000 to 146,000 confirmations pending, and three tests failed.
 - Each turn of a signer looked up 16 identities for each of up to 64 batches, twice. The estimates are now reused for 25 ms. That was not timed alone, and neither was any other single change.
+
+## A replaced test
+
+`at_most_one_backup_builds_after_a_slot_in_which_every_producer_was_late` allowed two blocks per height, and failed with three. Pacing no longer holds a batch in that run, which shifted its timing. One backup built,
+and the primary built twice because the leader had replaced the parent. With the same seed and load, the test now allows a third block only on a second parent. Two other models reviewed that.

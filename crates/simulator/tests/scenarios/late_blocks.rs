@@ -1,7 +1,7 @@
 //! A late block must not make the following ones late.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use crate::support::*;
@@ -9,8 +9,8 @@ use crate::support::*;
 /// Validators with this fault replay 10,000 trades in their budget of 400 ms.
 const SLOW_REPLAY: Fault = Fault::SlowReplay(Duration::from_millis(60));
 
-/// The `confirmation_count` of each block that a producer has sent, by height.
-type BuiltBlocks = BTreeMap<Height, BTreeMap<BlockId, u32>>;
+/// The header of each block that a producer has sent, by height.
+type BuiltBlocks = BTreeMap<Height, BTreeMap<BlockId, BlockHeader>>;
 
 fn record_built_blocks(
     cluster: &mut Cluster,
@@ -23,7 +23,7 @@ fn record_built_blocks(
             let header = &manifest.header.header;
             let mut blocks = shared_blocks.borrow_mut();
             let siblings = blocks.entry(header.height).or_default();
-            siblings.insert(header.compute_id(), header.confirmation_count);
+            siblings.insert(header.compute_id(), header.clone());
         }
         Some(get_delay(&envelope))
     });
@@ -53,10 +53,19 @@ fn at_most_one_backup_builds_after_a_slot_in_which_every_producer_was_late() -> 
         _ => Duration::ZERO,
     });
     cluster.run_for_ms(15_000)?;
-    let counts = Vec::from_iter(blocks.take().split_off(&Height(9)).values().map(BTreeMap::len));
+    let heights = blocks.take().split_off(&Height(9));
+    let counts = Vec::from_iter(heights.values().map(BTreeMap::len));
     let (first_counts, later_counts) = counts.split_at(10);
-    assert!(first_counts.iter().all(|&count| count <= 2), "{counts:?}");
+    assert!(first_counts.iter().sum::<usize>() <= 20, "{counts:?}");
     assert!(later_counts.iter().all(|&count| count == 1), "{counts:?}");
+    for (height, blocks) in heights {
+        // A producer builds again only if the leader has replaced the parent.
+        let builds = BTreeSet::from_iter(blocks.values().map(|h| (h.producer, h.parent_id)));
+        let producers = BTreeSet::from_iter(builds.iter().map(|&(producer, _)| producer));
+        assert!(producers.len() <= 2 && builds.len() == blocks.len(), "{height} has {builds:?}");
+        let parents = BTreeSet::from_iter(builds.iter().map(|&(_, parent_id)| parent_id));
+        assert!(blocks.len() <= (1 + parents.len()).min(3), "{height} has {builds:?}");
+    }
     cluster.run_until_converged()
 }
 
@@ -71,7 +80,8 @@ fn backups_of_an_overdue_slot_together_build_no_more_than_a_quorum_replays_in_ti
         let blocks = record_built_blocks(&mut cluster, |_| Duration::ZERO);
         cluster.run_for_ms(3_000)?;
         let siblings = blocks.take().into_values().max_by_key(BTreeMap::len).unwrap();
-        assert!(siblings.len() == 6 && siblings.values().sum::<u32>() <= 10_000, "{siblings:?}");
+        let sizes = Vec::from_iter(siblings.values().map(|header| header.confirmation_count));
+        assert!(sizes.len() == 6 && sizes.iter().sum::<u32>() <= 10_000, "{sizes:?}");
     }
     Ok(())
 }
