@@ -36,12 +36,13 @@ impl ObligationIndex<'_> {
         mut transactions: Vec<BankTransaction>,
     ) -> Vec<Result<PaymentRow, UnmatchedTransaction>> {
         add_reference_suffixes(&mut transactions);
-        let match_transaction = |transaction| {
-            self.find_obligation(&transaction)
-                .and_then(|(participant, cycle)| create_row(&transaction, participant, cycle))
-                .map_err(|reason| UnmatchedTransaction { transaction, reason })
-        };
-        transactions.into_iter().map(match_transaction).collect()
+        let mut results = Vec::new();
+        for transaction in transactions {
+            let row = (self.find_obligation(&transaction))
+                .and_then(|(participant, cycle)| create_row(&transaction, participant, cycle));
+            results.push(row.map_err(|reason| UnmatchedTransaction { transaction, reason }));
+        }
+        results
     }
 
     /// Returns the participant and the cycle of the reference that `transaction` quotes.
