@@ -1,15 +1,20 @@
-"""Times the client against a new devnet. Usage: measure_client.py TRADE_COUNT"""
+"""Times the client against a new devnet. Usage: measure_client.py TRADE_COUNT
+
+The comparison with the Rust library needs the example `gateway_load` of the same build.
+"""
 
 import random
 import statistics
+import subprocess
 import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
 from decimal import Decimal
+from pathlib import Path
 
-from devnet import DELIVERY_START, create_trade, start_devnet
+from devnet import BINARY, DELIVERY_START, create_trade, start_devnet
 from hinterland import verify_receipt
 
 LATENCY_SAMPLE_COUNT = 30
@@ -65,5 +70,12 @@ def measure_client(trade_count: int) -> None:
             verify_receipt(chain, receipt)
 
 
+def measure_rust_library(trade_count: int) -> None:
+    with start_devnet() as devnet:
+        command = [Path(BINARY).parent / "examples/gateway_load", "--dir", devnet.directory, f"--burst={trade_count}"]
+        print("Rust library:", subprocess.check_output(command, text=True), end="")
+
+
 if __name__ == "__main__":
+    measure_rust_library(int(sys.argv[1]))
     measure_client(int(sys.argv[1]))

@@ -31,8 +31,11 @@ struct Args {
     #[arg(long)]
     token_file: Option<PathBuf>,
     /// Trades per second
-    #[arg(long)]
+    #[arg(long, default_value_t = 1_000)]
     rate: u32,
+    /// Passes this many trades to the library's bulk submitter at once, and prints their duration
+    #[arg(long, value_name = "N", conflicts_with_all = ["url", "rate"])]
+    burst: Option<u64>,
     #[arg(long, default_value_t = 1)]
     trades_per_request: u32,
     #[arg(long, default_value_t = 20)]
@@ -99,6 +102,24 @@ fn create_trade(participants: &[Name], zones: &[Name]) -> Trade {
     }
 }
 
+async fn measure_burst(client: &Client, trades: Vec<Trade>) -> Result<()> {
+    // A running client has seen several blocks.
+    sleep(WARM_UP).await;
+    let (sender, mut updates) = tokio::sync::mpsc::unbounded_channel();
+    let (submitter, count, start) =
+        (client.create_bulk_submitter(sender), trades.len(), Instant::now());
+    trades.into_iter().zip(0..).try_for_each(|(trade, tag)| submitter.submit(trade, tag))?;
+    drop(submitter);
+    let mut settled_count = 0;
+    while let Some(update) = updates.recv().await {
+        let outcomes = update.resolutions.iter().map(|(_, resolution)| resolution.outcome());
+        settled_count += outcomes.filter(|&outcome| outcome == Outcome::Settled).count();
+    }
+    ensure!(settled_count == count, "{settled_count} of {count} trades have settled");
+    println!("{count} settled in {:.3} s", start.elapsed().as_secs_f64());
+    Ok(())
+}
+
 #[tokio::main]
 async fn main() -> Result<()> {
     let args = Args::parse();
@@ -119,6 +140,11 @@ async fn main() -> Result<()> {
             Target::Library(Client::connect(chain, agent, key, ClientOptions::default()).await?)
         }
     });
+
+    if let (Some(count), Target::Library(client)) = (args.burst, &*target) {
+        let trades = (0..count).map(|_| create_trade(&participants, directory.zones()));
+        return measure_burst(client, trades.collect()).await;
+    }
 
     let interval = Duration::from_secs(args.trades_per_request.into()) / args.rate;
     let (mut scheduled_at, mut requests) = (Instant::now(), JoinSet::new());
