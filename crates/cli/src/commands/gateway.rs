@@ -1,8 +1,12 @@
 use anyhow::Result;
 use hinterland_gateway::{GatewayOptions, Member, run_gateway};
+use tokio::runtime::Builder;
 
 use crate::identity::{Identity, IdentityArgs, TlsArgs};
 use crate::terminal::{intercept_termination, print_line, wait_until_interrupted};
+
+/// The outbox has one thread, so more of these gain nothing, and each keeps its own free memory.
+const MAX_THREAD_COUNT: usize = 4;
 
 /// Serves a JSON API that submits a member's trades and verifies every answer.
 ///
@@ -24,7 +28,8 @@ pub fn run(args: Args) -> Result<()> {
     let client_options = args.tls.create_options()?;
     let is_interrupted = intercept_termination()?;
     let _log_guard = hinterland_node::start_logging();
-    let runtime = tokio::runtime::Runtime::new()?;
+    let thread_count = std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT);
+    let runtime = Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
     let print_url = |address| print_line(format_args!("http://{address}"));
     let gateway = run_gateway(args.options, Member { chain, name, key }, client_options, print_url);
     let result = runtime.block_on(async {
