@@ -146,7 +146,7 @@ pub(crate) fn execute_block(
     });
     for batch in batches {
         let Some(transaction) = batch.transaction() else { continue };
-        transition.clearing.apply_all_deferred(parallelism);
+        transition.clearing.apply_all_deferred();
         let context =
             &mut BookingContext { identities: &mut identities, source, signer: batch.signer() };
         transition.execute_transaction(transaction, context);

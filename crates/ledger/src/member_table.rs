@@ -116,8 +116,20 @@ impl<E: MemberEntry> MemberTable<E> {
         parallelism: Parallelism,
         create_entry: impl Fn(&mut LeafHasher, usize, Option<&E>) -> E + Sync,
     ) -> Self {
+        let prefetch_group = |indexes: &[usize]| self.prefetch_entries(indexes, E::PREFETCH_DEPTH);
+        self.update_with_prefetch(indexes, parallelism, prefetch_group, create_entry)
+    }
+
+    /// Like [`Self::update`], and calls `prefetch_group` before each group of `indexes`.
+    pub fn update_with_prefetch(
+        &self,
+        indexes: &[usize],
+        parallelism: Parallelism,
+        prefetch_group: impl Fn(&[usize]) + Sync,
+        create_entry: impl Fn(&mut LeafHasher, usize, Option<&E>) -> E + Sync,
+    ) -> Self {
         let groups = parallelism.map_chunks(indexes, PREFETCH_GROUP_LENGTH, |indexes| {
-            self.prefetch_entries(indexes, E::PREFETCH_DEPTH);
+            prefetch_group(indexes);
             let hasher = &mut LeafHasher::default();
             Vec::from_iter(indexes.iter().map(|&index| {
                 let entry = create_entry(hasher, index, self.find_entry(index));

@@ -76,7 +76,7 @@ impl BookEntry {
 }
 
 impl MemberEntry for BookEntry {
-    /// The block has just read the entry, to copy it into its draft.
+    /// What a change reads depends on the change, so the block loads it.
     const PREFETCH_DEPTH: usize = 0;
 
     fn prefetch(&self, _: usize) {}

@@ -15,9 +15,6 @@ use crate::parallel::Parallelism;
 use crate::state::{AccountEntry, State, derive_salt};
 use crate::trie_draft::TrieDraft;
 
-/// The number of books whose cache misses overlap, and that a thread updates at a time.
-const BOOKS_PER_TASK: usize = 8;
-
 pub(crate) struct ClearingDraft<'a> {
     parent: &'a ClearingState,
     /// A new risk price takes effect at the end of the block.
@@ -157,38 +154,35 @@ impl<'a> ClearingDraft<'a> {
     /// Makes the participant's `short_exposure` and headroom exact.
     #[cold]
     pub fn apply_deferred(&mut self, participant_index: usize) {
-        let changes = self.deferred.take_changes(participant_index);
-        if !changes.is_empty() {
-            let (prices, first_undelivered) = (&self.parent.risk_prices, self.first_undelivered);
-            self.edit_short_positions(participant_index, |positions| {
-                positions.apply_changes(&changes, prices, first_undelivered);
-            });
+        if self.deferred.has_changes(participant_index) {
+            self.edit_book(participant_index);
+            let mut entry = self.books[participant_index].take().expect("the book has a draft");
+            self.add_deferred(&mut entry);
+            self.books[participant_index] = Some(entry);
+            self.deferred.remove_changes(participant_index);
         }
     }
 
     /// Has the effect of [`Self::apply_deferred`] on every participant.
-    pub fn apply_all_deferred(&mut self, parallelism: Parallelism) {
-        let lists = self.deferred.take_all_changes();
-        let groups = parallelism.map_chunks(&lists, BOOKS_PER_TASK, |lists| {
-            let books = Vec::from_iter(lists.iter().map(|(i, list)| (self.get_book(*i), list)));
-            books.iter().for_each(|&(entry, _)| prefetch_value(entry));
-            for depth in 0..ShortPositions::PREFETCH_DEPTH {
-                books.iter().for_each(|(e, list)| e.short_positions.prefetch_pages(list, depth));
-            }
-            Vec::from_iter(books.into_iter().map(|(entry, changes)| {
-                let mut entry = Box::new(entry.clone());
-                entry.edit_short_positions(|positions| {
-                    positions.apply_changes(
-                        changes,
-                        &self.parent.risk_prices,
-                        self.first_undelivered,
-                    )
-                });
-                entry
-            }))
+    pub fn apply_all_deferred(&mut self) {
+        (0..self.deferred.get_index_bound()).for_each(|index| self.apply_deferred(index));
+    }
+
+    fn add_deferred(&self, entry: &mut BookEntry) {
+        let changes = self.deferred.iter_changes(entry.book.participant_index as usize);
+        entry.edit_short_positions(|positions| {
+            positions.apply_changes(changes, &self.parent.risk_prices, self.first_undelivered)
         });
-        for (entry, (index, _)) in groups.into_iter().flatten().zip(lists) {
-            *self.get_draft_slot(index) = Some(entry);
+    }
+
+    /// Loads what [`Self::add_deferred`] reads for `indexes` into the processor's cache.
+    fn prefetch_books(&self, indexes: &[usize]) {
+        indexes.iter().for_each(|&index| prefetch_value(self.get_book(index)));
+        for depth in 0..ShortPositions::PREFETCH_DEPTH {
+            for &index in indexes {
+                let positions = &self.get_book(index).short_positions;
+                positions.prefetch_pages(self.deferred.iter_changes(index), depth);
+            }
         }
     }
 
@@ -201,10 +195,11 @@ impl<'a> ClearingDraft<'a> {
         salt_seed: Hash,
         parallelism: Parallelism,
     ) -> ClearingState {
-        self.apply_all_deferred(parallelism);
         let (parent, first_undelivered) = (self.parent, self.first_undelivered);
         let mut risk_prices = parent.risk_prices.clone();
         if self.terms.risk_prices != parent.terms.risk_prices {
+            // The positions of `accounts` include these.
+            self.deferred = DeferredChanges::default();
             risk_prices = index_risk_prices(&self.terms, &list_zones());
             for (index, account) in accounts.iter_entries().enumerate() {
                 self.edit_short_positions(index, |positions| {
@@ -213,25 +208,36 @@ impl<'a> ClearingDraft<'a> {
                 });
             }
         }
+        let is_changed = |&index: &usize| {
+            self.find_changed_book(index).is_some() || self.deferred.has_changes(index)
+        };
+        let index_bound = self.books.len().max(self.deferred.get_index_bound());
+        let indexes = Vec::from_iter((0..index_bound).filter(is_changed));
+        let prefetch_books = |indexes: &[usize]| self.prefetch_books(indexes);
+        let books = parent.books.update_with_prefetch(
+            &indexes,
+            parallelism,
+            prefetch_books,
+            |_, index, old| {
+                let mut entry = self.get_book(index).clone();
+                if self.deferred.has_changes(index) {
+                    self.add_deferred(&mut entry);
+                }
+                if old.is_none_or(|old| old.book != entry.book) {
+                    entry.book.salt = derive_salt("hinterland/book-salt", salt_seed, index);
+                }
+                entry
+            },
+        );
         let mut headroom_offsets = parent.headroom_offsets.clone();
-        let mut indexes = Vec::new();
-        if !self.books.is_empty() {
+        if !indexes.is_empty() {
             let offsets = Arc::make_mut(&mut headroom_offsets);
             offsets.resize(accounts.entry_count(), Amount(0));
-            for entry in self.books.iter().flatten() {
-                let index = entry.book.participant_index as usize;
+            for &index in &indexes {
+                let entry = books.find_entry(index).expect("the update has added the book");
                 offsets[index] = entry.get_headroom_offset();
-                indexes.push(index);
             }
         }
-        let drafts = &self.books;
-        let books = parent.books.update(&indexes, parallelism, |_, index, old| {
-            let mut entry = drafts[index].as_deref().expect("the index has a draft").clone();
-            if old.is_none_or(|old| old.book != entry.book) {
-                entry.book.salt = derive_salt("hinterland/book-salt", salt_seed, index);
-            }
-            entry
-        });
         ClearingState {
             terms: self.terms,
             books,
