@@ -50,6 +50,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Pacing and selection by matched identities](data-path/matching.md)
 - [Acknowledgements through one collector per group](data-path/collected-acknowledgements.md)
 - [Huge pages and the allocator's purge delay](data-path/huge-pages.md)
+- [The producer's protocol thread, and the cold start](data-path/producer-thread.md)
 - [Why a long overload filled the pool](data-path/long-overloads.md)
 - [Why pacing locked at a low rate](data-path/pacing-lock.md)
 - [Relayed heartbeats, and finality proofs that are rarely forwarded](data-path/relayed-heartbeats.md)
