@@ -376,3 +376,4 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [`withdraw` waited once per trade](bugs/withdraw-timeout-per-trade.md)
 - [Four schedules with restores that failed](bugs/schedules-with-restores.md)
 - [Archives denied trades that had expired late](bugs/late-expiries-unknown.md)
+- [A resubmission of a trade that was booked late got `outside_window`](bugs/late-booked-trade-refused.md)

@@ -130,15 +130,35 @@ impl OriginalFetcher {
         outcome != Outcome::Withdrawn || submitter == self.signer
     }
 
-    /// Resolves `submissions` from the blocks of their delivery windows.
+    /// Resolves `submissions` from the blocks of their delivery windows, and else from the later ones, which
+    /// can hold a trade that the operators have booked.
     async fn search_blocks(self: Arc<Self>, submissions: Vec<(QueuedTrade, Resolution)>) {
-        let (chain, min_height) = (self.reader.chain(), self.reader.get_verified_height());
+        let chain = self.reader.chain();
         let windows = submissions.iter().map(|(queued, answer)| {
             compute_result_heights(&chain, &queued.trade, answer.result().header())
         });
-        let heights = windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        let window =
+            windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+        let answer_heights = submissions.iter().map(|(_, answer)| answer.result().height().0);
+        let later_heights = window.end..answer_heights.fold(0, u64::max) + 1;
+        let remaining = self.search_heights(submissions, window, later_heights.is_empty()).await;
+        if !remaining.is_empty() {
+            self.search_heights(remaining, later_heights, true).await;
+        }
+    }
+
+    /// Resolves the `submissions` that have a result at `heights`. The others get the ledger's answer if
+    /// `is_last_search`, and are otherwise returned.
+    async fn search_heights(
+        self: &Arc<Self>,
+        submissions: Vec<(QueuedTrade, Resolution)>,
+        heights: Range<u64>,
+        is_last_search: bool,
+    ) -> Vec<(QueuedTrade, Resolution)> {
+        let min_height = self.reader.get_verified_height();
+        let mut remaining = Vec::new();
         let queries = Vec::from_iter(submissions.iter().map(|s| create_query(&s.0.trade)));
-        let search = ResultSearch::new(&self.reader, &queries, heights.unwrap_or_default());
+        let search = ResultSearch::new(&self.reader, &queries, heights);
         let mut submissions = Vec::from_iter(submissions.into_iter().map(Some));
         let mut run = std::pin::pin!(self.run_search(&search));
         // They are separate tasks, because the search makes progress only while it is polled.
@@ -159,7 +179,11 @@ impl OriginalFetcher {
                     *result.trade() == queued.trade
                         && self.is_original(result.outcome(), result.submitter())
                 });
-                resolutions.push((queued, original.map_or(answer, Resolution::Final)));
+                match original {
+                    Some(original) => resolutions.push((queued, Resolution::Final(original))),
+                    None if is_last_search => resolutions.push((queued, answer)),
+                    None => remaining.push((queued, answer)),
+                }
             }
             if !resolutions.is_empty() {
                 let fetcher = self.clone();
@@ -168,6 +192,7 @@ impl OriginalFetcher {
             }
         }
         while deliveries.join_next().await.is_some() {}
+        remaining
     }
 
     /// Cancels no page, because one can take long on a slow link.
@@ -220,8 +245,8 @@ fn compute_first_pass_timeout(received_bytes: usize) -> Duration {
     FIRST_PASS_TIMEOUT + TIME_PER_BYTE * received_bytes.min(MAX_FIRST_PASS_BYTES) as u32
 }
 
-/// Returns the heights up to `header` at which `trade` can have a result. A slot has at most one
-/// block, which bounds the heights of the delivery window.
+/// Returns the heights up to `header` at which a confirmation of `trade` can get a result. A slot has at most
+/// one block, which bounds the heights of the delivery window.
 fn compute_result_heights(chain: &Chain, trade: &Trade, header: &BlockHeader) -> Range<u64> {
     let delivery = trade.delivery_start.start();
     let horizon = Duration::from_hours(24) * chain.parameters().delivery_horizon_days;

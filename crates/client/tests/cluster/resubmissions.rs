@@ -453,3 +453,35 @@ async fn resubmission_reports_the_cancellation_of_a_result_that_the_validators_h
         assert!(resolve_trade(&client, trade).await.is_cancelled());
     }
 }
+
+#[tokio::test]
+async fn late_resubmission_finds_a_trade_that_was_booked_days_after_its_delivery() {
+    let (cluster, delivery_start) = start_old_chain_with(FixtureConfig::default());
+    let trade = Trade { delivery_start, ..cluster.create_trade("a") };
+    let client = cluster.create_client("exchange");
+    let resolution = resolve_trade(&client, trade.clone()).await;
+    let Receipt { height, leaf_index, .. } = resolution.result().create_receipt();
+    let delivery_start = QuarterHour(delivery_start.0 - 2 * 96);
+    let [booked, absent] =
+        ["b", "c"].map(|id| Trade { delivery_start, ..cluster.create_trade(id) });
+    let action = AdminAction::CancelTrade {
+        trade: trade.into(),
+        location: ResultLocation { height, leaf_index },
+        restore_epoch: Epoch(0),
+        replacement: Some(booked.clone().into()),
+    };
+    let slot = resolution.result().header().slot;
+    let signed = cluster.fixture.sign_transaction(action, slot);
+    cluster.resume_chain_with(Batch::from_transaction(signed, Slot(slot.0 + 600)).unwrap());
+    let booking_height = cluster.get_height();
+    cluster.resume_chain(CHAIN_AGE);
+    let hold_end = booking_height.0 + cluster.fixture.chain.count_expiry_hold_blocks() + 5;
+    cluster.wait_until(|cluster| cluster.get_height().0 >= hold_end).await;
+    let client = cluster.create_client("utility-000");
+    let resolution = resolve_trade(&client, booked).await;
+    assert_eq!(
+        (resolution.outcome(), resolution.result().height()),
+        (Outcome::Settled, booking_height)
+    );
+    assert_eq!(resolve_trade(&client, absent).await.outcome(), Outcome::OutsideWindow);
+}
