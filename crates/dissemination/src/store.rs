@@ -176,7 +176,7 @@ impl ChunkStore {
         self.peak_block_size = decayed.max(confirmation_count);
     }
 
-    /// The backlog follows the limit on the next block, so a flood alone cannot raise the capacity.
+    /// The backlog follows the limit on the next block, so batches that never execute do not raise the capacity.
     fn get_capacity_bytes(&self, parameters: &Parameters) -> usize {
         let size_limit = parameters.get_block_size_limit([self.peak_block_size]) as usize;
         let size = (MAX_CAPACITY_FACTOR * size_limit).max(parameters.max_block_size as usize);
