@@ -183,11 +183,7 @@ impl Unmatched {
         let has_space = self.confirmations.len() < MAX_UNMATCHED_COUNT;
         let batch_number = self.readiness.get_next_number();
         let mut awaited_count = 0;
-        let identities = &batch.get_digests().identities;
-        // These lookups are independent, so their cache misses overlap, unlike those of the loop below.
-        let is_known = |identity: &&_| self.confirmations.contains_key(&get_key(**identity));
-        std::hint::black_box(identities.iter().filter(is_known).count());
-        for (trade_index, &identity) in identities.iter().enumerate() {
+        for (trade_index, &identity) in batch.get_digests().identities.iter().enumerate() {
             let parties = trades.get_indexes(trade_index);
             let is_party = signer == parties.buyer || signer == parties.seller;
             match self.confirmations.entry(get_key(identity)) {
