@@ -91,5 +91,5 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | The CPU time of a search is not charged to its member | Reading |
 | `submit` of 1,000,000 rows misses its aims of 6 s and 256 MiB. Pending rows still take about 1 kB each | [Busy machine](clients/large-files.md) |
 | In one fault schedule that skips days, answers for trades beyond their gate arrived at about 450 per second, and 2,797 missed the timeout of `bench`. The cause is not known | One run by a tester (a model) |
-| At 3,000 trades/s, risk prices probably still raise a validator's CPU time by over 10%. At 40,000 they raise it by 8.5% | [One pair of runs](ledger/exposure.md) |
+| An auditor's gateway needs up to 262 MiB while it copies the history, against a target of 256 | [One of three runs](gateway/speed.md#on-an-idle-machine) |
 | Each validator verifies every report of a restore, which takes 49 CPU seconds in all with 100 validators and grows with the square | [Loopback](protocol/watermark.md) |

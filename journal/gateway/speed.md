@@ -38,6 +38,34 @@ over one core for the gateway alone.
 
 The first three were timed only together. Their commit is titled "Halve the gateway's work per trade", which was our guess before the measurement. The gain is about 20%.
 
+## On an idle machine
+
+The [manual's command](../../docs/reference/gateway.md#speed) ran on 16 vCPU, while [another measurement](../ledger/exposure.md#the-third-design) used the other 16. The builds alternated. The second has at most four
+threads in its runtime instead of one per core. It also has a bound on connections and a change of the ledger, which were not timed apart from it.
+
+| Measure | One thread per core | Four threads |
+|---|---|---|
+| p99 above the library's at 3,000/s (ms) | 14, 19, 16 | 16, 16, 15 |
+| Peak at 3,000/s (MiB) | 209, 202, 207 | 143, 144, 148 |
+| Bulk, trades/s | 31,185, 31,850, 30,727 | 31,007, 31,412, 32,030 |
+| Bulk, p99 (ms) | 864, 909, 774 | 918, 1,126, 858 |
+| Bulk, peak (MiB) | 229, 223, 207 | 202, 207, 217 |
+| An agent's tables, rows/s | 127,551, 107,126, 120,342 | 100,999, 113,696, 97,410 |
+| An auditor's tables, rows/s | 152,036, 145,293, 142,419 | 134,471, 140,885, 140,852 |
+| An auditor's tables, peak (MiB) | 241, 248, 261 | 262, 227, 241 |
+
+Four threads save 60 MiB with single requests. The tables are up to 16% slower, and bulk requests may be a little later. Every goal is met, except that an auditor's tables exceeded 256 MiB in one run of each build.
+An earlier 29,775 trades/s was no limit of the gateway: 30,000 were offered, and the time includes the last result's latency.
+
+## Connections
+
+On two overloaded cores, the load generator opened a connection per waiting request until the gateway had used its 20,000 descriptors and 1 GB. It then could not reach the nodes, and never closed an idle connection, so it
+had not recovered after 10 minutes. Connections now get half of the descriptors, and an idle one is closed after 15 s. That overload was not repeated, and memory still grows with the connections.
+
+## The outbox is not pruned
+
+It holds the member's receipts, which a network without archives cannot give again. A restore of any age reopens its rows, and a late repetition of a request is recognised only by them. No age is therefore safe as a default.
+
 ## Not measured
 
 - An outbox with millions of rows. Its index on a random key then outgrows the cache, and each trade dirties a page.

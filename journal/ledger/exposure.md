@@ -3,7 +3,7 @@
 ## Problem
 
 A seller receives cash at once and delivers later, so a member without credit could sell without bound. The check needs the member's net short energy per zone and quarter-hour, at a risk price. A member must be
-able to prove its headroom. The target was at most 10% more CPU time of a validator with a risk price in every zone. The first design missed it, with 11.5% to 13%. [The second](#the-second-design) has 8.5% at 40,000 trades/s, and gains little at 3,000/s.
+able to prove its headroom. The target was at most 10% more CPU time of a validator with a risk price in every zone. The first design missed it, with 11.5% to 13%. [The second](#the-second-design) has 8.5% at 40,000 trades/s, and [the third](#the-third-design) has at most 6.3% at 3,000 and 40,000.
 
 ## The first design
 
@@ -71,3 +71,20 @@ A whole validator was measured as above, with what is now `hinterland-scenarios 
 | 3,000 | Four cores of a busy one | 117, 96, 116 | 125, 127, 107 | Within the noise. Expect about the earlier 13% |
 
 One mutable table per member, shared by all versions of the state and tagged with its version, would avoid the copies. It was not built, because every fork would have to undo or rebuild it.
+
+## The third design
+
+A profile of an overloaded validator again showed allocation and freeing. A member's last 12 changes are now inline in its book, and a lookup adds them to the page. Only a block that overflows them copies pages.
+The changes of a block are one linked list, and a book is copied once instead of twice. The ledger's tests, with the model and the snapshots, pass unchanged.
+
+`hinterland-scenarios measure-devnet clearing MODE --rate RATE` ran without LTO on an AMD EPYC with 32 vCPU, of which 16 ran [another measurement](../gateway/speed.md#on-an-idle-machine). The builds alternated.
+At 3,000 trades/s both modes ran at once for 17 s on 8 vCPU each, and at 40,000 in turn for 11 s on 16.
+
+| Trades per second | Design | `plain` (ms/s) | `risk` (ms/s) | Rise per pair | Rise of the sums |
+|---|---|---|---|---|---|
+| 3,000 | Second | 131, 126, 112 | 139, 132, 120 | 6.1%, 4.8%, 7.1% | 6.0% |
+| 3,000 | Third | 115, 134, 119 | 122, 135, 125 | 6.1%, 0.7%, 5.0% | 3.8% |
+| 40,000 | Second | 323, 349, 364 | 375, 382, 365 | 16.1%, 9.5%, 0.3% | 8.3% |
+| 40,000 | Third | 378, 351, 357 | 367, 373, 371 | -2.9%, 6.3%, 3.9% | 2.3% |
+
+All six pairs of the third design meet the target. Its gain is within the noise: at 40,000 most of the difference is in the `plain` runs, which it does not change. The guess that the second design needs over 10% at 3,000 trades/s was wrong.
