@@ -6,6 +6,7 @@ mod data_directory;
 mod mirror;
 mod outbox;
 mod restore;
+mod server;
 mod sqlite;
 
 use std::net::SocketAddr;
@@ -15,11 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use axum::serve::ListenerExt;
 use hinterland_client::{ChainReader, Client, ClientOptions, ConfigError, Credentials};
 use hinterland_provisioning::files::read_file;
 use hinterland_types::{Chain, Name, SigningKey};
-use tokio::net::TcpSocket;
 
 use self::data_directory::DataDirectory;
 use self::mirror::{DatabaseLocation, Mirror, PostgresqlServer, Scope};
@@ -27,8 +26,6 @@ use self::outbox::Outbox;
 
 const CONNECT_RETRY_DELAY: Duration = Duration::from_secs(1);
 const CONTRADICTION_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// Each request that waits for a block holds a connection, so they open in bursts.
-const LISTEN_BACKLOG: u32 = 4_096;
 
 #[derive(clap::Args)]
 pub struct GatewayOptions {
@@ -100,10 +97,9 @@ pub async fn run_gateway(
     mirror_task.spawn(mirror.clone().run());
     let state = api::GatewayState::new(name, reader.clone(), outbox, mirror, options.data_dir);
     let router = api::create_router(state, directory.tokens.clone(), options.max_requests_per_s);
-    let listener = bind_listener(options.listen)
+    let listener = server::bind_listener(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
     report_address(listener.local_addr()?)?;
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
     tokio::select! {
         biased;
         contradiction = wait_for_contradiction(&reader) => Err(contradiction),
@@ -113,7 +109,7 @@ pub async fn run_gateway(
         }
         Some(result) = async { Some(outbox_exit?.await) } => result?.context("the outbox has failed"),
         Some(error) = mirror_task.join_next() => Err(error?),
-        result = axum::serve(listener, router) => Ok(result?),
+        result = server::serve_connections(listener, router) => result,
     }
 }
 
@@ -140,13 +136,6 @@ async fn connect_member(
         }
         Err(error) => Err(error),
     }
-}
-
-fn bind_listener(address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }
 
 async fn wait_for_contradiction(reader: &ChainReader) -> anyhow::Error {

@@ -66,7 +66,7 @@ pub async fn list_submissions(
     let start_height = state.reader.get_verified_height();
     let read = outbox.read_store(move |s| s.list_submissions(after_id.unwrap_or(0), status, limit));
     let mut submissions = read.await?;
-    mark_cancelled_submissions(&state.reader, start_height, &mut submissions).await?;
+    mark_cancelled_submissions(&state, start_height, &mut submissions).await?;
     Ok(Json(SubmissionList { submissions }))
 }
 
@@ -83,7 +83,7 @@ pub async fn get_submission(
     let wait = create_wait(wait.unwrap_or(WaitCondition::Accepted), timeout_s)?;
     let start_height = state.reader.get_verified_height();
     let mut submission = state.get_outbox()?.wait_for_submission(id, wait).await?;
-    mark_cancelled_submissions(&state.reader, start_height, submission.as_mut_slice()).await?;
+    mark_cancelled_submissions(&state, start_height, submission.as_mut_slice()).await?;
     let create_error = || ErrorCode::NotFound.with_message(format!("submission {id} is unknown"));
     submission.map(Json).ok_or_else(create_error)
 }

@@ -75,7 +75,7 @@ pub async fn get_trade(
         None => Vec::new(),
     };
     let verified_height = state.reader.get_verified_height();
-    mark_cancelled_submissions(&state.reader, verified_height, &mut submissions).await?;
+    mark_cancelled_submissions(&state, verified_height, &mut submissions).await?;
     Ok(Json(TradeResponse { status, height, trade, submissions }))
 }
 
@@ -106,7 +106,7 @@ pub async fn list_results(
 ) -> ApiResult<Json<ResultList>> {
     let height = state.mirror.get_status().height.unwrap_or(Height(0));
     let mut results = state.mirror.list_results(trade_id.as_ref(), MAX_LISTED_RESULTS).await?;
-    mark_cancelled_rows(&state.reader, &mut results).await?;
+    mark_cancelled_rows(&state, &mut results).await?;
     Ok(Json(ResultList { height, results }))
 }
 

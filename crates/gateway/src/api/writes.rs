@@ -241,7 +241,7 @@ async fn accept_trades(
     let options = RequestOptions { allow_id_reuse: allow_id_reuse == Some(true), idempotency_key };
     let start_height = state.reader.get_verified_height();
     let mut submissions = outbox.accept_trades(trades, intent, options, wait).await?;
-    mark_cancelled_submissions(&state.reader, start_height, &mut submissions).await?;
+    mark_cancelled_submissions(state, start_height, &mut submissions).await?;
     let has_open = submissions.iter().any(|submission| submission.status.is_open());
     Ok((if has_open { StatusCode::ACCEPTED } else { StatusCode::OK }, submissions))
 }

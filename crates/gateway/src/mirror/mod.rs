@@ -19,7 +19,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hinterland_api_types::FeedCursor;
 use hinterland_client::ChainReader;
-use hinterland_types::{Height, Name, TradeId};
+use hinterland_types::{Height, Name, ResultLocation, TradeId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -74,6 +74,10 @@ impl Mirror {
         max_count: u32,
     ) -> Result<Vec<ResultRow>> {
         tables::list_results(&mut self.location.connect().await?, trade_id, max_count).await
+    }
+
+    pub async fn list_cancellations(&self) -> Result<Vec<(ResultLocation, Height)>> {
+        tables::list_cancellations(&mut self.location.connect().await?).await
     }
 
     /// After each failure, continues from the database's own cursor, so that a commit of unknown

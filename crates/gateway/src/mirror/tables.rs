@@ -96,7 +96,8 @@ pub struct ResultRow {
     pub height: Height,
     pub leaf_index: u32,
     block_time: DateTime,
-    /// `settled`, `credit_rejected`, `expired` or `withdrawn`.
+    /// `settled`, `credit_rejected`, `expired` or `withdrawn`. It is `unknown` for a settled trade that
+    /// may be cancelled, if both parties have revoked this agent.
     pub result: String,
     submitter: Name,
     pub trade: Trade,
@@ -301,6 +302,17 @@ pub async fn list_results(
     let parameters = Vec::from_iter(trade_id.map(TradeId::as_str));
     let rows = database.select_rows(RESULTS.columns, &source, &parameters).await?;
     rows.into_iter().map(parse_result).collect()
+}
+
+/// Lists each cancelled result with the height that cancels it.
+pub async fn list_cancellations(database: &mut Database) -> Result<Vec<(ResultLocation, Height)>> {
+    let columns = ["result_height", "leaf_index", "height"].map(Plain);
+    let parse_row = |mut row: TextRow| {
+        let location =
+            ResultLocation { height: Height(row.parse_next()?), leaf_index: row.parse_next()? };
+        Ok((location, Height(row.parse_next()?)))
+    };
+    database.select_rows(&columns, "cancellations", &[]).await?.into_iter().map(parse_row).collect()
 }
 
 fn parse_result(mut row: TextRow) -> Result<ResultRow> {

@@ -39,7 +39,8 @@ pub enum Status {
     OutsideLimits,
     /// A restore of the network has removed a name or a limit that the terms need.
     Invalid,
-    /// It may have settled before a restart, and a party has since revoked this agent.
+    /// It may have settled before a restart, and a party has since revoked this agent. With a
+    /// `height`, it has settled, both have revoked this agent, and it may be cancelled.
     Unknown,
 }
 

@@ -230,3 +230,43 @@ fn bad_requests_get_a_clear_refusal_and_store_nothing() {
     let get_status = |_| gateway.api.try_send("GET", "/v1/status", &[], "").unwrap().0;
     assert!((0..100).map(get_status).any(|status| status == 429));
 }
+
+#[test]
+fn idle_connections_leave_descriptors_for_the_nodes_and_are_closed() {
+    let workspace = start_small_devnet();
+    let template = Gateway::create_command(&workspace, "exchange", "--dir net");
+    let mut command = std::process::Command::new("prlimit");
+    command.arg("--nofile=256").arg(template.get_program()).args(template.get_args());
+    command.envs(template.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    command.current_dir(template.get_current_dir().unwrap());
+    let gateway = Gateway::spawn_command(&workspace, "exchange", command);
+    let connect = |_| std::net::TcpStream::connect(&gateway.api.url["http://".len()..]).unwrap();
+    let idle_streams = Vec::from_iter((0..250).map(connect));
+    idle_streams[0].set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+    std::io::read_to_string(&idle_streams[0]).expect("the gateway closes the connection");
+    gateway.api.send_request("POST", "/v1/trades?timeout_s=60", &create_trade("T", "1"), 200);
+    assert!(!gateway.read_log().contains("open files"));
+}
+
+#[test]
+fn a_revoked_agent_lists_its_trades_with_the_cancellations_that_it_may_read() {
+    let workspace = start_small_devnet();
+    let agent = Gateway::start(&workspace, "exchange", "");
+    let trades = json!(["cancelled", "kept"].map(|trade_id| create_trade(trade_id, "1")));
+    agent.api.send_request("POST", "/v1/trades/bulk", &trades, 200);
+    workspace
+        .write_file("receipt.json", &agent.api.get_json("/v1/submissions/1/receipt").to_string());
+    workspace.apply_action("revoke-agent utility-000 exchange");
+    workspace.apply_action("cancel-trade receipt.json");
+    agent.api.wait_for_statuses(&["cancelled", "settled"]);
+    let tables = super::databases::Tables::Sqlite(&agent);
+    crate::harness::wait_for_value("the cancellation's row", || {
+        tables.query_rows("SELECT height FROM cancellations").pop()
+    });
+    workspace.apply_action("revoke-agent utility-001 exchange");
+    assert_eq!(agent.api.list_statuses(), ["cancelled", "unknown"]);
+    assert!(
+        agent.api.get_json("/v1/results?trade_id=cancelled")["results"][0]["cancellation_height"]
+            .is_u64()
+    );
+}
