@@ -210,3 +210,23 @@ fn archive_finds_an_expired_trade_after_the_loss_of_everything_but_its_objects()
     }));
     assert_eq!(["a", "absent"].map(read_status), [200, 404]);
 }
+
+#[test]
+fn resubmission_finds_a_trade_that_was_booked_days_after_its_delivery() {
+    let chain = OldChain::start(0);
+    chain.write_rows("original.csv", [("T", 96)]);
+    chain.run_in_past(&format!("{SUBMIT} exchange original.csv"), 0);
+    let receipt = chain.workspace.resolve_path("out").read_dir().unwrap().next().unwrap().unwrap();
+    let (receipt, delivery_start) = (receipt.path(), QuarterHour(chain.now.0 - 192));
+    let action = format!(
+        "cancel-trade {} --replacement-id K --delivery-start {delivery_start}",
+        receipt.display()
+    );
+    chain.run_in_past(&format!("transaction apply --dir net {action}"), 0);
+    chain.free_old_ids();
+    chain.write_rows("late.csv", [("K", -192), ("unsent", -192)]);
+    assert_eq!(
+        chain.submit("utility-000 late.csv", 1).list_results(),
+        ["settled", "outside_window"]
+    );
+}
