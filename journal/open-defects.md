@@ -74,7 +74,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | After a release activates, trades wait about 1.2 s beyond the gap | [Simulator](clients/overtaken-batches.md). Real processes waited 3 to 5 s before that change |
 | Producers have no exact check against the ledger's pool. Bursts look like withheld trades, and an overload made of them keeps about 200,000 confirmations unmatched. It has not been run with 2,000 members beyond their capacity | [One machine](data-path/pacing-lock.md) |
 | At 3,000 trades/s a validator needs 93 MiB instead of 53. Huge pages are the suspect | [One machine](measurements/capacity-targets-again.md) |
-| Two files of 1,000,000 trades in opposite order once ended with `quota_exceeded` and `unknown`, on two cores that a compiler shared. They settled with CPU priority. The same lock of pacing is a suspect | One of two runs of `2ce0b7b` |
+| Two files of 1,000,000 trades in opposite order once ended with `quota_exceeded` and `unknown`, on two cores that a compiler shared. The [lock of pacing](data-path/pacing-lock.md) was a suspect, and two runs on busy cores passed after its fix. The cause was not isolated | One of two runs of `2ce0b7b` |
 | After a fork, emptying an archive's data directory may leave the abandoned branch in its bucket. `status` can pass while a copied bucket lacks packs older than the newest 256. | Reading by a tester (a model) |
 
 ## Members and storage

@@ -13,7 +13,7 @@ So the counterparts of the pending confirmations were neither in a stream nor at
 | Cause | Evidence | Change |
 |---|---|---|
 | **A deadlock through admission.** Some of a client's batches get status 429, and later ones overtake them. Its counterparties then wait for the refused ones, and its own later batches wait for those counterparties. The capacity of a queue is one second of the stream, so it falls below what the queue already holds. The refused batches are then never admitted, and only timeouts move anything | The log above, and a unit test of that state. We did not log the refusals themselves | The batches that are ahead do not count against one that is not |
-| **Batches counted twice.** A stream's producer announces that it no longer needs a chunk, often before another producer has the final block. That one had dropped the candidate, and recorded the batch again. Confirmations that were matched became unmatched for 120 blocks | 39,000 and 95,000 stayed unmatched after every trade had settled, and none does now. Half of the time of `record_batch` was under the final block | `Unmatched` remembers the ids of the batches until they are final |
+| **Batches counted twice.** A stream's producer announces that it no longer needs a chunk, often before another producer has the final block. That one had dropped the candidate, and recorded the batch again. Confirmations that were matched became unmatched for 120 blocks | After every trade had settled, 39,000 stayed unmatched, and 95,000 in the first attempt. None does now. Half of the time of `record_batch` was under the final block | `Unmatched` remembers the ids of the batches until they are final |
 | **A window that followed the goodput.** Only a signer's next batch could use its allowance, which was proportional to its recent matches | Only a model: four signers whose batches are seen 100 ms late settled 60,000 to 80,000 trades/s with the proportional allowance, and over 250,000 with the fixed one | A sliding window over the sequence numbers, with a fixed budget unless the blocks or the links are full |
 | **Cycles of waiting signers,** as with two files in opposite order. A trickle of matches renewed their timeouts | Only a unit test | Without congestion, a signer's deficit offsets its surplus |
 
@@ -29,20 +29,25 @@ since the alternative is `quota_exceeded` for everyone.
 
 Each series had a new virtual machine with 32 vCPU (AMD EPYC), data on tmpfs, random ids and no link-time optimization. The command was `hinterland-scenarios benchmark NAME --duration-s 20`.
 Only two pairs of `one-core-overload` alternated on one instance. The *prototype* had the fixed budget in every state. No run of it or of the final build had a `quota_exceeded`.
+Runs marked † are of `0fcff28`, which also has the larger chunk store and other changes. `backlog` and `members-backlog` did not run.
 
 | Load | Figure | `edb5b93` | Prototype | Final build |
 |---|---|---|---|---|
 | `one-core-overload` | Settled trades/s | 76,000, 274,000, 210,000, 288,000 | 242,000, 273,000, 269,000 | 280,000, 284,000, 304,000 |
 | | Unmatched confirmations in the last 5 s | 200,000, 40,000, 27,000, 160,000 | About 27,000 | About 26,000 |
-| 350,000/s | p99 (s) | 5.8 | 6.7 | 5.7 |
+| 350,000/s | p99 (s) | 5.8 | 6.7 | 5.7, 5.4 †, 4.5 † |
 | 300,000/s | p99 (s) | | 2.5 | |
 | `backlog-withheld` | Settled trades/s, and the longest time until pending | | | 284,000, 1.5 s |
-| `backlog-bursts` | Settled trades/s | | 243,000 | |
-| `members-backlog-hub` | Settled trades/s | | 150,000, with 3 missed slots | |
+| `backlog-hub` | Settled trades/s | | | 274,000 † |
+| `backlog-bursts` | Settled trades/s | | 243,000 | 236,000 †, with 1 missed slot |
+| `members-backlog-hub` | Settled trades/s | | 150,000, with 3 missed slots | 185,000 † |
+| `members-backlog-withheld` | Settled trades/s, and the longest time until pending | | | 177,000, 2.6 s † |
 | `members-backlog-bursts` | Settled trades/s | | | All, at a p99 of 1.9 s |
 
-The vCPU waited 60 s for the host in the run with 210,000, and at most 16 s in the others. The old build locked in only one of these five runs, so the rates alone do not prove the cure. The unmatched confirmations,
+The vCPU waited 60 s for the host in the run with 210,000, and at most 23 s in the others. The old build locked in only one of these five runs, so the rates alone do not prove the cure. The unmatched confirmations,
 which now fall to the same level in every run, and the tests are the better evidence. A validator uses 0.93 to 0.97 of its core in the Zipf overloads, so **the target of 400,000/s is missed for lack of CPU time,** at 3.1 to 3.4 µs per trade.
+
+Two files of 1,000,000 trades in opposite order settled in full, once on two and once on four busy cores. The old build failed that in only one of two runs, so this too is weak evidence.
 
 ## What failed, and wrong guesses
 
