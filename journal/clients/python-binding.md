@@ -74,6 +74,9 @@ garbage collector, which a library should not switch off. The binding has 68% to
 
 One trade waits for the block either way. Receipts are a quarter slower: each now passes through JSON text once more, where the results of a block shared the text of their finality proof.
 
+`measure_client.py` now times the Rust library too, on a devnet of its own and with more buyers. For 120,000 trades on 5 vCPU of a busier machine, Rust took 2.08, 2.22 and 2.79 s, and Python with `get_resolutions` 4.24, 4.23 and 3.98 s.
+That is 49%, 52% and 70% of the Rust rate, so one run missed the goal of half. The steps that use only the CPU were about 40% slower than above, which we attribute to the host without a control.
+
 ## The build
 
 maturin builds with the features of one package, so it would compile the dependencies again after `cargo test`. The first idea, an integration test that makes `cargo test` build the module, failed: Cargo builds no `cdylib`
