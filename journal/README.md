@@ -140,6 +140,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The capacity work on separate machines](measurements/separate-machines.md)
 - [Where the time goes after f failures](measurements/bare-quorum.md)
 - [A validator's CPU time per trade](measurements/cpu-per-trade.md)
+- [Where the time goes on six cores](measurements/six-cores.md)
 - [Moving the measurement scripts into `hinterland-scenarios`](measurements/scripts-into-scenarios.md)
 - [1,000 validators on 50 machines](measurements/thousand-validators-on-50-machines.md)
 - [The highest rate on separate machines](measurements/highest-rate.md)

@@ -73,7 +73,9 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | In an overload on one core, goodput is below the rate that the same validators sustain | [One machine](data-path/matching.md) |
 | After a release activates, trades wait about 1.2 s beyond the gap | [Simulator](clients/overtaken-batches.md). Real processes waited 3 to 5 s before that change |
 | Producers have no exact check against the ledger's pool. Bursts look like withheld trades, and an overload made of them keeps about 200,000 confirmations unmatched. It has not been run with 2,000 members beyond their capacity | [One machine](data-path/pacing-lock.md) |
-| At 3,000 trades/s a validator needs 93 MiB instead of 53. Huge pages are the suspect | [One machine](measurements/capacity-targets-again.md) |
+| At 3,000 trades/s a validator needs 64 MiB with huge pages, and about 54 without. From 67 million retained identities the index's filter takes 256 MiB, so a burst on a long chain exceeds 512 MiB | [One machine, and computation](data-path/huge-pages.md#where-the-memory-goes) |
+| `six-cores` misses its p99 of 570 ms, because a block takes each node 10 ms of the shared cores. With less CPU time it collapses, with many changes of the term | [One machine](measurements/six-cores.md) |
+| `members-one-core` and a recovery from an empty disk have not run with 180 million retained identities. `fill_devnet --participants 2000` is meant for such a chain | No measurement |
 | Two files of 1,000,000 trades in opposite order once ended with `quota_exceeded` and `unknown`, on two cores that a compiler shared. The [lock of pacing](data-path/pacing-lock.md) was a suspect, and two runs on busy cores passed after its fix. The cause was not isolated | One of two runs of `2ce0b7b` |
 | After a fork, emptying an archive's data directory may leave the abandoned branch in its bucket. `status` can pass while a copied bucket lacks packs older than the newest 256. | Reading by a tester (a model) |
 
