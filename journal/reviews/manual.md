@@ -28,7 +28,7 @@ The commands for systemd are still not run.
 - We expected the manual to get shorter, and it grew to about 89,000 words. The guides and concepts added more than the removal of repetition saved, and the large remaining pages are specifications in which nearly every sentence is a fact of its own.
   What shrank is the amount that a newcomer must read: a guide has at most about 1,100 words, commands included, where the mixed pages had up to 5,000. The changelog went from 6,300 words to 2,400.
 - Two guides first showed output from memory, with fields in the wrong order. The runner's first run caught both.
-- No reader who is new to the project has followed the guides yet. The runner shows that the commands work, and not that the text is understood.
+- The runner shows that the commands work, and not that the text is understood. That took [readers](#readers).
 
 ## The clearing house after a restore
 
@@ -42,3 +42,18 @@ The old procedure ended when the nodes ran again, but a restore does not take th
 
 The runner covers a repeated cycle with equal amounts. We ran the other cases once by hand, with a cycle of 150 and 70 that was repeated with only 100: an overpayment, `obligation_exceeded`, `unknown_obligation` and `credit_exceeded`.
 After the guide's remedies `bank_balance` was right, and a further import booked nothing.
+
+## Readers
+
+Two readers, both models that had seen neither the code nor an earlier manual, followed the guides. The first explained P5 wrongly, so we rewrote it.
+The second ran the tutorial and the guides to the gateway, closing the day and auditing without a failure. It explained all six promises correctly, and answered six questions about faults correctly. It had to guess or reread these passages, which we rewrote:
+
+| Passage | Problem |
+|---|---|
+| P1 and P5 | They read as unconditional, and their assumptions came five sections later. "It never forks" seemed to contradict the fault model |
+| The fault model | It omitted processor time |
+| P5's `--min-height`, and P6's "keeps its slots" | No value, and no meaning |
+| Closing the day | The risk price, pain.001 and camt.053 were unexplained, and continuing the feed with `>` would overwrite the journal |
+| Five known issues, and three sentences of the reference | Undefined terms, such as term, draft, relay and standby, and words with two meanings, such as batch and key |
+
+No third reader has checked these rewrites.
