@@ -155,6 +155,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Faults on separate machines](reviews/real-machine-faults.md)
 - [Audit of assumptions and of changed tests](reviews/assumption-audit.md)
 - [Audit of the promises on separate machines](reviews/promise-audit.md)
+- [The record check of rules version 4](reviews/record-check.md)
 - [A first reading of the manual](reviews/first-reader.md)
 - [Fuzzing the formats that are new since `d178784`](reviews/fuzzing-new-formats.md)
 - [The structure of the manual, and one runner for its guides](reviews/manual.md)
