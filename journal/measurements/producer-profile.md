@@ -28,3 +28,7 @@ A node received 1,200 to 1,600 chunks per second at both rates, which is why a v
 Pacing did not lock. At 200,000 trades/s, a second's p99 was 1.1 s at best, and 2 to 4 s around the seven backup blocks. The hosts took three of the eight cores of two producers. At 400,000, about 300,000 trades/s settled, with 21 backup blocks.
 
 We had given `bench` 40 s before its start. Its CPU time shows that it was ready after 4 s.
+
+## The second question
+
+Pacing has since been fixed, and a producer verifies and decodes chunks on other threads. What is now the highest rate with a p99 of 1.5 s on four-core validators, and what limits 600,000 trades/s?
