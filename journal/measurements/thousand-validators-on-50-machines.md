@@ -91,3 +91,7 @@ Why the first attempt failed in that run is not known. In every run here on a he
 
 - 300 validators on six cores at δ = 50 ms did not start in 140 s, so the messages were counted in the simulator.
 - A restart that stopped the machines at different times let new nodes learn certificates of the old chain, and none became active. Stop all nodes first.
+
+## The question for the final build
+
+The miss at 40,000 trades/s was the validators' CPU time, which has fallen since. Do 25 validators on eight cores now carry that rate, and do the figures at 3,000 trades/s and for a lost region still hold after the changes to pacing and to the producers' threads?
