@@ -144,6 +144,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Moving the measurement scripts into `hinterland-scenarios`](measurements/scripts-into-scenarios.md)
 - [1,000 validators on 50 machines](measurements/thousand-validators-on-50-machines.md)
 - [The highest rate on separate machines](measurements/highest-rate.md)
+- [A producer's protocol thread, and the highest rate after its relief](measurements/producer-profile.md)
+- [2,000 members on separate machines, after the fix of the stall](measurements/slow-validators-on-separate-machines.md)
 
 ## Findings of tests and reviews
 

@@ -60,7 +60,8 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | Offered 325,000 trades/s, 32 validators settle 42,000/s and change the term. At 130,000, small signers have a p99 of 2.0 s | [Emulated network](../docs/reference/performance.md#latency-and-throughput) |
 | Offered 65,000 trades/s, one-core validators settle 23,000/s, and 3% of the trades get `quota_exceeded` | [Separate machines](data-path/one-core-validators.md#overload) |
 | With 1,000 validators on 986 machines, 30,000 trades/s collapsed, and 3,000 had a p99 of up to 1.8 s. That run predates the relays of large networks | [Separate machines](data-path/thousand-validators.md#one-validator-per-machine) |
-| With 25 of 1,000 validators on each machine of eight cores, 3,000 trades/s have a p99 of 788 to 822 ms, and 40,000 overload the CPU. Producers with 100 Mbit/s do not carry 40,000, for no known cause | [Separate machines](measurements/thousand-validators-on-50-machines.md) |
+| With 25 of 1,000 validators on each machine of eight cores, 40,000 trades/s overload the CPU. Producers with 100 Mbit/s do not carry 40,000, for no known cause | [Separate machines](measurements/thousand-validators-on-50-machines.md) |
+| At 400,000 trades/s and more, a producer that lacks CPU time causes backup blocks, each with several seconds of high latency. A validator whose storage thread was 29 blocks behind needed 4.7 GiB | [Separate machines](measurements/producer-profile.md#what-limits-it-now) |
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](data-path/slow-relays.md#a-confounder) |
 | 30,000 trades/s from one region have a p99 of 1.01 to 1.03 s on the `poor` network, and of up to 3.9 s in the first 2 s after an idle period | [56 validators](data-path/one-region-load.md#what-remains) |
 | At 30,000 trades/s a validator uses about 1.5 times the CPU of release 0.1.0 | [Loopback](data-path/validator-cpu.md#100-validators) |

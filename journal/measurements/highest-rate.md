@@ -42,3 +42,5 @@ The rows of 500,000 and 600,000 on the first chain inherit the pending confirmat
 
 The third point breaks the aim that goodput never falls as the offered load rises. It is the first thing to fix, with an exact check against the ledger's pool as the candidate.
 An earlier build had a p99 of 1.3 s at 250,000 trades/s with `agent` signing, which needs no pacing, so these runs do not show whether the network has become faster or slower at such rates.
+
+[Later runs](producer-profile.md) have the profile of that thread, and the figures after both fixes.

@@ -95,3 +95,19 @@ Why the first attempt failed in that run is not known. In every run here on a he
 ## The question for the final build
 
 The miss at 40,000 trades/s was the validators' CPU time, which has fallen since. Do 25 validators on eight cores now carry that rate, and do the figures at 3,000 trades/s and for a lost region still hold after the changes to pacing and to the producers' threads?
+
+The build is `0fcff284` with link-time optimization, which lacks only later changes to the ledger's clearing, the client's lookups and the gateway. The sizes and links are those above, on other machines, not all with AVX-512. Each run is a new chain, with `--duration-s 26 --warm-up-s 6` at 3,000 trades/s, and 32 and 14 s above.
+The hosts took 0.1 to 0.2 cores of the median validators' machine, and 1.6 to 4.6 of the worst.
+
+| Trades/s | p99 (ms) | Seal to final, p50 (ms) | Busy cores of a validators' machine | Mean replay (ms) | Segments per second: median producer; busiest one |
+|---|---|---|---|---|---|
+| 3,000 | 780.3 | 184 | 2.3 | 6 | 2,541; 8,244 |
+| 40,000 | 9,421 | 844 | 6.7 | 198 | 12,255; 15,758 |
+| 3,000 | 757 | 184 | 2.2 | 6 | 2,731; 8,389 |
+| 3,000 | 755 | 184 | 2.3 | 6 | 2,522; 8,151 |
+| 3,000 for 50 s, and the leader's region is cut off for 15 s | 829, and 1,409 in the worst second | 190 | 2.3 | 6 | |
+| 25,000 | 859 | 260 | 4.8 | 59 | 3,043; 8,746 |
+
+Every trade settled, and no slot was missed. The cut left a gap of 606 ms, and changed the term once. We sampled one validator of each machine, and those of the region were within three blocks of the chain 6 s after its return.
+
+40,000 trades/s still overload the machines: a validator takes 0.21 cores, and the tunnel and the kernel about 1.4 per machine. A validator per machine was not run, because it was to follow only if this case held.
