@@ -69,7 +69,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | The send buffers of 32 and 64 KiB may not be the best | They were compared with unlimited ones only on an overloaded host |
 | With 22 validators on one core at 5,000 trades/s, the first node is active 26 to over 40 s after a pause of 12 s, against 9 to 28 s in `d178784`. The [loss of its sessions](data-path/dead-lanes.md) is the likely cause | Runs by a tester (a model) |
 | After all producers restart, 2,000 members on eight cores need 10 s to return to a p99 of 1 s. One `bench` with that many needs over 16,000 descriptors | [One machine](clients/handshakes.md) |
-| After 33 validators were killed at 100,000 trades/s, the chain stalled for 3.5 to 6 s, because a survivor with one core lagged by 2 s. A return to the streams costs such a node a burst of repairs. From idle, the first four seconds at that rate have a p99 of 2 to 5 s. A validator needs 602 MiB at that rate | [Separate machines](data-path/slow-validators.md) |
+| After 33 validators were killed at 100,000 trades/s, the chain stalled for 1.4 to 2.1 s and then settled 68,000 to 91,000 trades/s, because some survivors had about one core. A return to the streams costs such a node a burst of repairs. From idle, the first four seconds at that rate have a p99 of 2 to 5 s. A validator needs 670 MiB at that rate | [Separate machines](measurements/slow-validators-on-separate-machines.md), and [the design](data-path/slow-validators.md) |
 | On links of 5 Mbit/s, an emptied validator fetches an answer up to four times. A snapshot with 180 million identities has 8.6 GB, so it cannot arrive in 25 s | [Simulator and computation](data-path/catch-up-under-load.md) |
 | In an overload on one core, goodput is below the rate that the same validators sustain | [One machine](data-path/matching.md) |
 | After a release activates, trades wait about 1.2 s beyond the gap | [Simulator](clients/overtaken-batches.md). Real processes waited 3 to 5 s before that change |

@@ -42,6 +42,7 @@ That was one run of each on a host that took up to a third of the cores, and nei
 
 The streams took only a quarter of that machine's processor time, and it assembled their blocks. Without them, its first block took 2 s to arrive from peers whose links are busy with relaying, so its lag doubled.
 After the kill it needed another 2 s to fetch the pending block, and missed the first attempt. A node that assembles the blocks therefore keeps the streams for eight.
+With that rule, [three runs on other machines](../measurements/slow-validators-on-separate-machines.md#the-final-series) had gaps of 1.4, 2.1 and 1.5 s.
 
 ## Not changed
 
