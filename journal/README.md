@@ -137,6 +137,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The first baseline](measurements/baseline-first.md)
 - [The capacity targets on one machine](measurements/capacity-targets.md)
 - [The capacity targets on one machine, again](measurements/capacity-targets-again.md)
+- [The final build on one machine](measurements/final-comparison.md)
 - [The capacity work on separate machines](measurements/separate-machines.md)
 - [Where the time goes after f failures](measurements/bare-quorum.md)
 - [A validator's CPU time per trade](measurements/cpu-per-trade.md)
