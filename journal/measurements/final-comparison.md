@@ -73,9 +73,33 @@ Only `dbd653b` ran. The wait is the guest's steal time during each run. The time
 ## The worse runs
 
 - **`members-base-rate` had 9.9 s on an undisturbed machine,** against 1.6 s in the [one run of `add98d7`](capacity-targets-again.md#the-second-series). Other earlier builds had 6.2 to 13.3 s. Its cores are full, so a small change
-  in CPU time moves the latency by seconds. We did not alternate the builds, and cannot exclude a regression.
+  in CPU time moves the latency by seconds. We did not alternate these two builds. A [later comparison with `edb5b93`](#against-edb5b93) had 2.3 to 2.8 s, and cannot exclude a small regression.
 - **`members-burst`, `members-leader-killed` and `high-rate-doubled` are also worse than before:** 13.0 against 8.4 s, 6.6 against 5.1 s, and 8.6 against 5.5 s. The first was starved, and the last ran for 20 s instead of 12.
   The earlier runs were on other instances.
-- **`six-cores` had 1,886 ms in the least disturbed round,** with a gap of 1.5 s. We kept no logs of it. `d178784` has no such benchmark, so it is still [not known](six-cores.md#not-measured) whether that row regressed.
+- **`six-cores` had 1,886 ms in the least disturbed round,** with a gap of 1.5 s. We kept no logs of it. `d178784` has no such benchmark, so it is still [not known](six-cores.md#not-measured) whether that row regressed since then. [Against `edb5b93`](#against-edb5b93) it did not.
 - **`base-rate` is worse than on `d178784` in two of three pairs.** Those two runs had late packets, and the time from seal to final is equal.
 - **`one-core-overload` reaches its limit of 360,000 trades/s in one run of three.** The others miss it by under 1%. Each settles more than `one-core` does.
+
+## Against `edb5b93`
+
+Later, `edb5b93` and `dbd653b` alternated for three rounds on a third virtual machine, an AMD EPYC with 32 vCPU. Each run executed `six-cores` and then `members-base-rate`, with 20 s of load each.
+The wait is the time that the vCPU waited for the host in the 69 to 71 s of both. These are all runs. Every trade got its result, and every run missed its target.
+
+| Benchmark | Build | Round | p50 / p99 (ms) | Gap (ms) | Cores of all validators | Of all producers | Wait (s) |
+|---|---|---|---|---|---|---|---|
+| `six-cores` | `edb5b93` | 1 | 434 / 716 | 756 | 3.53 | 0.68 | 0.67 |
+| | | 2 | 441 / 712 | 606 | 3.46 | 0.65 | 0.22 |
+| | | 3 | 402 / 652 | 535 | 3.01 | 0.57 | 0.14 |
+| | `dbd653b` | 1 | 405 / 661 | 552 | 3.08 | 0.59 | 0.15 |
+| | | 2 | 428 / 693 | 523 | 3.21 | 0.62 | 0.29 |
+| | | 3 | 435 / 706 | 676 | 3.51 | 0.68 | 0.34 |
+| `members-base-rate` | `edb5b93` | 1 | 1,089 / 2,251 | 716 | 8.86 | 1.61 | 0.67 |
+| | | 2 | 1,205 / 2,357 | 827 | 8.60 | 1.68 | 0.22 |
+| | | 3 | 929 / 1,800 | 786 | 8.63 | 1.63 | 0.14 |
+| | `dbd653b` | 1 | 1,149 / 2,824 | 748 | 8.65 | 1.78 | 0.15 |
+| | | 2 | 1,090 / 2,257 | 796 | 8.74 | 1.74 | 0.29 |
+| | | 3 | 1,617 / 2,798 | 1,059 | 8.87 | 1.79 | 0.34 |
+
+- **`six-cores` did not regress between these builds.** The median p99 is 712 ms before and 693 ms after, and the 1,886 ms did not recur.
+- **`members-base-rate` may have regressed slightly.** The median p99 rose by 24%, from 2,251 to 2,798 ms. It is worse in two of three pairs and the ranges overlap, so three rounds do not decide it.
+  The producers used more CPU time in every pair, 9% in the median. The cause was not measured. The 9.9 s did not recur.
