@@ -38,6 +38,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 
 | Defect | Evidence |
 |---|---|
+| With 100 validators, only 18 of the 70 scenarios have run on this data path. `worst-case-lying` violated P5 in both runs, beside a compiler on other cores, and was not diagnosed | [Fault scenarios](../docs/reference/performance.md#fault-scenarios) |
 | With 25 validators on six cores and `ordinary`, `producers-slow` and `load-step` are violated, and `validators-invalid` misses its latency target | [One run each](../docs/reference/performance.md#fault-scenarios) |
 | CI skips the seven `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bugs/checkers-excuse-time-promises.md), and the expected failures above |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
@@ -45,9 +46,10 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | The simulator has no declarations of lost blocks and no disk limit, and never combines pruning with a restore | [Reading](storage/history-state-machine.md) |
 | The simulator sends no clearing action, and the model of the clearing property test has the same author as the rules | Reading |
 | Several simulator tests pass with their seed and miss their limit with some others: `client_core_spreads_a_load…` with `DATA_PATH_SEED=8`, `backups_of_an_overdue_slot_together…`, `burst_from_a_region_without_producers` and `saturated_streams_of_unnumbered…` | Changes that only shifted the random stream |
-| The soak kills, pauses and erases nodes less often than before it had changes of the nodes, and its disk check omits `identities/` | A review by a model |
+| The soak kills, pauses and erases nodes less often than before it had changes of the nodes, its disk check omits `identities/`, and its sampler can read another process under the id of a removed validator | A review by a model |
 | Only the known issues under [broken promises](#broken-promises) have a test that is expected to fail. Those of changes of the nodes, releases, archives, restores, dead connections, overloads, clearing and the gateway have none, nor has a trickled search page | A review by a model |
 | No test on real processes has the 300 validators of a [large network](../docs/internals/large-networks.md), and none runs `measure-devnet` | Reading |
+| Since the Python client became a binding, its tests no longer hide a feed's result behind a valid proof, cover fewer false lists of settlements and open items, and reach some races only at random | A review by a model |
 | No fuzz target passes the signatures of manifests and acknowledgements, or reads the objects of checkpoints and indexes | [Fuzzing](reviews/fuzzing-new-formats.md) |
 
 ## Data path
@@ -87,6 +89,9 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | On archives and producers, the first read of a block that the member index has not reached is as slow as a scan | [Loopback](storage/member-index.md#costs) |
 | A copy-on-write file system or flash storage keeps overwritten keys | [Reading](reviews/assumption-audit.md#remaining-limits) |
 | A lookup of an expired trade takes 5.3 ms instead of 3.0 on an archive with ten times the history. No store with real latency, and not AWS, has been tested | [Synthetic history](storage/identity-record.md) |
+| On two cores of an overloaded machine, the soak once had a gap of 5.8 s after a kill of all nodes | [One run](storage/soak.md#two-hours-with-changes-of-the-nodes-and-an-upgrade) |
+| On two cores of a busy machine, `demo` with 26 validators had a p99 of 41 s. Beside another load on those cores, 15% of its trades had no result | One run each |
+| A faulty peer can put 16 frames ahead of the honest chunks that a producer verifies and decodes | Reading by a model |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](storage/soak.md#what-the-soak-found) |
 | `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](reviews/promise-audit.md) |
 | An emptied archive fetches pruned blocks from a distant one over one connection, 2 MB per round trip. That rate was measured only in the simulator | [Simulator](bugs/archive-asks-pruned-peers.md) |

@@ -114,3 +114,13 @@ starting 06c644e on their data worked.
 
 A checkpoint of an unknown version was refused only after the log had been opened and its torn tail repaired, and a journal file of
 an unknown version was treated as missing. Checkpoints are now checked first, and the journal's error stops the start.
+
+## Two hours with changes of the nodes and an upgrade
+
+`scripts/soak` ran on two cores of an overloaded machine, on `edb5b93b` with the two corrections below and without link-time optimization. [Scaling](../../docs/reference/scaling.md#long-operation) has its results.
+The data files and the plot are now of this run, with every third sample.
+
+- The first attempt failed after 14 minutes. `devnet change --add` gave the new validator the default snapshot threshold, so it replayed the chain and was not ready within a minute. We first suspected the snapshots. It now takes the settings of the other nodes.
+- By reading, a validator that was added after the upgrade would have run the earlier release. The soak now uses the active one.
+- The one violation of P5 came after a kill of all nodes. `bench` saw gaps of 3.9 to 6.1 s around six of those kills, which include the time for which the nodes were down. The cause was not isolated.
+- The report's peak of 1,142 MiB is false. The sampler keeps the process id of a removed validator, and other processes later got that id. The four permanent validators peaked at 221 MiB, and the data files omit the removed ones.
