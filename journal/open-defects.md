@@ -38,7 +38,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 
 | Defect | Evidence |
 |---|---|
-| With 100 validators, only 18 of the 70 scenarios have run on this data path. `worst-case-lying` violated P5 in both runs, beside a compiler on other cores, and was not diagnosed | [Fault scenarios](../docs/reference/performance.md#fault-scenarios) |
+| With 100 validators, only 18 of the 70 scenarios have run on this data path. Ten violated P5 or P6 on a busy host and passed later with more CPU time. None was diagnosed | [Fault scenarios](../docs/reference/performance.md#fault-scenarios) |
 | With 25 validators on six cores and `ordinary`, `producers-slow` and `load-step` are violated, and `validators-invalid` misses its latency target | [One run each](../docs/reference/performance.md#fault-scenarios) |
 | CI skips the seven `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bugs/checkers-excuse-time-promises.md), and the expected failures above |
 | The simulator's scripted scenarios and the `data_path` fuzzer's producer do not compress their streams | Reading. Half of the random schedules do |
@@ -90,7 +90,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | A copy-on-write file system or flash storage keeps overwritten keys | [Reading](reviews/assumption-audit.md#remaining-limits) |
 | A lookup of an expired trade takes 5.3 ms instead of 3.0 on an archive with ten times the history. No store with real latency, and not AWS, has been tested | [Synthetic history](storage/identity-record.md) |
 | On two cores of an overloaded machine, the soak once had a gap of 5.8 s after a kill of all nodes | [One run](storage/soak.md#two-hours-with-changes-of-the-nodes-and-an-upgrade) |
-| On two cores of a busy machine, `demo` with 26 validators had a p99 of 41 s. Beside another load on those cores, 15% of its trades had no result | One run each |
+| On two cores of a busy machine, `demo` with 26 validators had a p99 of 41 s. Beside another load on those cores, 15% of its trades had no result. With 100 validators on eight cores, 1% had none | One run each |
 | A faulty peer can put 16 frames ahead of the honest chunks that a producer verifies and decodes | Reading by a model |
 | In the soak, 8 of 22 segments without a fault had a p99 between 0.9 and 1.6 s, for no known cause | [Release 0.1.0](storage/soak.md#what-the-soak-found) |
 | `audit export` took 151 s for 118 MB on the `ordinary` network, for no known cause | [Separate machines](reviews/promise-audit.md) |
