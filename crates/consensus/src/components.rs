@@ -202,6 +202,8 @@ impl Components {
                 .into_iter()
                 .for_each(|vote| replica.record_vote(vote));
         }
+        let voter = validator.as_ref().map(|validator| &validator.voter);
+        replica.observe_sync(context, voter.and_then(|voter| voter.find_pending_sequence()));
         replica.execute_blocks(context, demand);
     }
 }

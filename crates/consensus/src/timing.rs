@@ -39,6 +39,13 @@ pub struct Timing {
     pub open_step_count: u32,
     /// 400 ms for the replay of a block.
     pub replay_budget: Duration,
+    /// 250 ms for the sync before a vote.
+    pub sync_budget: Duration,
+    /// 650 ms by which a block of a producer's choice may extend `stall_timeout`. That is what the longest
+    /// gap leaves of 5 s if a certified block replays in 600 ms.
+    pub stall_slack: Duration,
+    /// A producer sends the draft of a small block to every node once its build has taken 100 ms.
+    pub slow_draft_delay: Duration,
     /// A validator forwards a finality proof once it has been the latest for 10 ms. Where blocks are at
     /// most 100 ms apart it is 200 ms, so that a healthy chain forwards none.
     forwarding_delay: Duration,
@@ -89,6 +96,9 @@ impl Timing {
     pub const CLOSED_STEP_COUNT: u32 = 4;
     /// What an attempt lasts beyond those steps, so that a withheld block may take 600 ms to replay.
     pub const SLOW_REPLAY_ALLOWANCE: Duration = ms(150);
+    /// The longest replay of a certified block with which the gap on a timely network stays under 5 s.
+    pub const MAX_REPLAY_TIME: Duration = ms(600);
+    const PROMISED_GAP: Duration = ms(5_000);
     /// The most producers with which a stall ends within `write_refusal_timeout`.
     const MAX_PROMISED_PRODUCER_COUNT: u32 = 7;
 
@@ -126,6 +136,9 @@ impl Timing {
             attempt_step: 4 * margin + ms(10),
             open_step_count: producer_count as u32,
             replay_budget: ms(400),
+            sync_budget: ms(250),
+            stall_slack: Duration::ZERO,
+            slow_draft_delay: ms(100),
             forwarding_delay: if turn_count > 1 { ms(200) } else { announcement_delay },
             lazy_forwarding_delay: (is_large && turn_count == 1)
                 .then(|| parameters.block_interval() + 3 * margin),
@@ -148,6 +161,9 @@ impl Timing {
         let promised = Self { open_step_count, ..timing };
         let max_gap = promised.compute_max_gap().max(promised.compute_max_gap_after_partition());
         timing.write_refusal_timeout = timing.write_refusal_timeout.max(max_gap + ms(50));
+        let reserved =
+            timing.compute_max_gap() - timing.replay_budget + Self::MAX_REPLAY_TIME + ms(50);
+        timing.stall_slack = Self::PROMISED_GAP.saturating_sub(reserved);
         timing
     }
 
@@ -169,9 +185,20 @@ impl Timing {
     /// Returns the longest time between two final blocks on a timely network: the previous proof
     /// spreads, validators time out, the certificate forms, and attempt 0 succeeds.
     pub fn compute_max_gap(&self) -> Duration {
+        self.compute_last_timeout_time()
+            + self.attempt_step
+            + self.compute_successful_attempt_time()
+    }
+
+    /// Returns the longest time from a final block to the start of attempt 0 that faulty nodes can cause, 2.51 s.
+    pub fn compute_max_regular_gap(&self) -> Duration {
+        self.compute_last_timeout_time() + self.stall_slack + self.reply_timeout
+    }
+
+    /// The previous proof spreads, and the last validator times out.
+    fn compute_last_timeout_time(&self) -> Duration {
         let waits = [Role::Validator, Role::Producer].map(|role| self.get_forwarding_delay(role));
-        let timeout_at = waits[0] + waits[1] + 2 * self.network_delay + self.stall_timeout;
-        timeout_at + self.attempt_step + self.compute_successful_attempt_time()
+        waits[0] + waits[1] + 2 * self.network_delay + self.stall_timeout
     }
 
     /// Returns the longest time from the end of a partition to a final block: certificates spread, an

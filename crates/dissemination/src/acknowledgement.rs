@@ -14,7 +14,7 @@ use crate::store::ChunkStore;
 use crate::{Acknowledgement, DataMessage};
 
 /// The smallest limit on a block, in confirmations.
-pub(crate) const MIN_SIZE_LIMIT: u32 = 200;
+pub const MIN_SIZE_LIMIT: u32 = 200;
 /// Progress that is small beside the window is reported after this long, and not every period.
 pub(crate) const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(200);
 /// An unchanged report is repeated at this interval, for a producer that has missed it.

@@ -401,17 +401,23 @@ impl Dissemination {
     }
 
     /// Returns the batches of this producer's block of `slot`, in order of execution. `ancestors` are
-    /// the block's unfinalized ones, newest first.
+    /// the block's unfinalized ones, newest first. Every batch satisfies `is_eligible`.
     pub fn select_batches(
         &mut self,
         slot: Slot,
         ancestors: &[&Block],
         status: SlotStatus,
+        is_eligible: &dyn Fn(&Batch) -> bool,
     ) -> Vec<Arc<Batch>> {
         self.remove_final_batches();
         let Self { context, store, verifier, producer, .. } = self;
         let producer = producer.as_mut().expect("only a producer builds blocks");
-        producer.select_batches(context, store, verifier, slot, ancestors, status)
+        producer.select_batches(context, (store, verifier), slot, ancestors, status, is_eligible)
+    }
+
+    /// Returns whether a quorum needs more than the replay budget for a block of `MIN_SIZE_LIMIT`.
+    pub fn is_quorum_overrun(&self) -> bool {
+        self.producer.as_ref().is_some_and(Producer::is_quorum_overrun)
     }
 
     /// Records the block that the ledger has built from the latest selection.

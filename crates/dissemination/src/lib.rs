@@ -51,6 +51,7 @@ pub mod testing;
 mod tests;
 mod verification;
 
+pub use acknowledgement::MIN_SIZE_LIMIT;
 pub use bundle::AcknowledgementBundle;
 pub use chunk::*;
 pub use context::Output;

@@ -24,6 +24,12 @@ use crate::timing::read_unix_us;
 /// Bounds the time for which one [`Write::Prune`] can delay a vote.
 const MAX_SEGMENTS_PER_PRUNE: usize = 4;
 
+/// A smaller block adds too little to the sync before a vote to be worth one of its own.
+const MIN_SYNCED_BLOCK_BYTES: usize = 64 << 10;
+/// After the write of a vote has taken this long, a sync waits for the next vote for an eighth of that time.
+const SLOW_GROUP_DURATION: Duration = Duration::from_millis(200);
+const MAX_VOTE_WAIT: Duration = Duration::from_millis(250);
+
 pub(crate) enum Write {
     Persist {
         sequence: u64,
@@ -49,6 +55,27 @@ pub(crate) enum Write {
     Unprune,
     Evict(Eviction),
     Evidence(Evidence),
+}
+
+impl Write {
+    fn needs_sync(&self) -> bool {
+        match self {
+            Self::Block(block) => block.count_payload_bytes() >= MIN_SYNCED_BLOCK_BYTES,
+            Self::Descendant(_) | Self::Draft(_) => false,
+            _ => true,
+        }
+    }
+}
+
+/// Adds `writes` to `group` until it has the record of a vote, for at most `timeout`. A vote that just
+/// misses a sync waits for two.
+fn wait_for_vote(writes: &Receiver<Write>, group: &mut Vec<Write>, timeout: Duration) {
+    let deadline = Instant::now() + timeout;
+    while !group.iter().any(|write| matches!(write, Write::Persist { .. }))
+        && let Ok(write) = writes.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+    {
+        group.push(write);
+    }
 }
 
 /// The protocol bounds the queue: it issues few writes beyond those that have been reported.
@@ -85,10 +112,19 @@ impl StorageThread {
     /// Returns when every [`WriteQueue`] is dropped, or at the first error, which stops the node.
     pub fn run_writes(mut self, writes: Receiver<Write>) {
         let health = self.health.clone();
+        let mut vote_duration = Duration::ZERO;
         for first in &writes {
-            let group = Vec::from_iter(iter::once(first).chain(writes.try_iter()));
+            let mut group = Vec::from_iter(iter::once(first).chain(writes.try_iter()));
+            if vote_duration >= SLOW_GROUP_DURATION {
+                wait_for_vote(&writes, &mut group, (vote_duration / 8).min(MAX_VOTE_WAIT));
+            }
+            let has_vote = group.iter().any(|write| matches!(write, Write::Persist { .. }));
+            let started_at = Instant::now();
             if let Err(error) = health.time_write(|| self.commit_group(group)) {
                 return self.inbox.push_failure(error);
+            }
+            if has_vote {
+                vote_duration = started_at.elapsed();
             }
         }
     }
@@ -96,7 +132,7 @@ impl StorageThread {
     fn commit_group(&mut self, group: Vec<Write>) -> Result<(), StorageError> {
         self.metrics.storage_queue_length.dec_by(group.len() as u64);
         group.iter().try_for_each(|write| self.append_write(write))?;
-        if group.iter().all(|write| matches!(write, Write::Descendant(_) | Write::Draft(_))) {
+        if !group.iter().any(Write::needs_sync) {
             return Ok(());
         }
         let start = Instant::now();

@@ -17,7 +17,7 @@ pub(crate) fn read_unix_us() -> u64 {
 
 #[derive(Default)]
 pub(crate) struct BlockTimer {
-    /// When the running build started. A producer builds one block at a time.
+    /// When the latest build started. An earlier one runs beside it only once its block is lost.
     sealed_unix_us: u64,
     /// A stage that has not ended has the time 0.
     timings: BTreeMap<(Slot, BlockId), BlockTiming>,

@@ -9,12 +9,14 @@ use hinterland_consensus::{Decision, Fault};
 use hinterland_dissemination::Statistics;
 use hinterland_types::testing::Fixture;
 use hinterland_types::{
-    Chain, Evidence, Height, NodeId, NodeStatus, Regions, Role, SafetyRecord, Topology,
+    BlockId, Chain, Evidence, Height, NodeId, NodeStatus, Regions, Role, SafetyRecord, Slot,
+    Topology,
 };
 use rand::{RngExt, SeedableRng};
 
 use crate::checker::Checker;
 use crate::clients::{ClientEvent, Clients};
+use crate::costs::BlockCost;
 use crate::disk::Record;
 use crate::host::{Host, Input};
 use crate::link::Links;
@@ -56,6 +58,9 @@ pub struct Cluster {
     /// How often the honest nodes have left the path of a healthy slot, by reason.
     pub(crate) decision_counts: BTreeMap<Decision, u64>,
     pub(crate) pruned_block_count: u64,
+    pub(crate) block_cost: Option<BlockCost>,
+    /// The slots of the blocks that have been built since `block_cost` was set.
+    pub(crate) block_slots: BTreeMap<BlockId, Slot>,
     pub(crate) checker: Checker,
     pub(crate) trace: Trace,
 }
@@ -100,6 +105,8 @@ impl Cluster {
             stopped_coverage: Coverage::default(),
             decision_counts: BTreeMap::new(),
             pruned_block_count: 0,
+            block_cost: None,
+            block_slots: BTreeMap::new(),
             clients: Clients::new(config.load),
             checker: Checker::new(fixture.chain.clone(), &hosts),
             trace: Trace::new(config.prints_trace),

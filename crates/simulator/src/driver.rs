@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_consensus::{
-    Action, Event, Message, NodeSetup, RestoredExecutor, Task, TaskOutput, answer_snapshot_request,
-    answer_sync_request, create_node, create_served_event, restore_executor,
+    Action, Event, ExecutionReport, Message, NodeSetup, RestoredExecutor, Task, TaskOutput,
+    answer_snapshot_request, answer_sync_request, create_node, create_served_event,
+    restore_executor,
 };
 use hinterland_types::{Height, NodeId, Nonce, Role};
 use rand::RngExt;
@@ -22,6 +23,11 @@ const MAX_TASK_OVERHEAD: Duration = Duration::from_millis(1);
 const EXECUTION_TIME_PER_CONFIRMATION: Duration = Duration::from_micros(2);
 const TIMER_RESOLUTION: Duration = Duration::from_micros(100);
 const MAX_IMMEDIATE_TICK_COUNT: u32 = 100;
+
+/// A replay that takes the execution of its draft has no `cost`.
+fn get_remaining_cost(report: &ExecutionReport, cost: Duration) -> Duration {
+    cost * u32::from(!matches!(report, ExecutionReport::Replayed { has_taken_draft: true, .. }))
+}
 
 impl Cluster {
     /// Starts a process from whatever the disk of the host holds.
@@ -190,6 +196,11 @@ impl Cluster {
         }
         if let Event::Executed(report) = &event {
             self.checker.record_execution(now, host.id.node, report);
+            if let ExecutionReport::Built { result: Ok(block), .. } = report
+                && self.block_cost.is_some()
+            {
+                self.block_slots.insert(block.id(), block.header().slot);
+            }
         }
         let id = host.id;
         let is_honest = host.is_honest;
@@ -315,6 +326,7 @@ impl Cluster {
         };
         let overhead = self.sample_duration(Duration::ZERO, MAX_TASK_OVERHEAD);
         let now = self.now();
+        let cost = self.compute_task_cost(self.hosts[index].id.node, &task);
         let host = &mut self.hosts[index];
         let (fault, node) = (host.fault, host.id.node);
         let process = host.get_process();
@@ -333,15 +345,19 @@ impl Cluster {
             let delay = fault.map(|fault| fault.get_execution_delay(&report)).unwrap_or_default();
             let duration =
                 delay.max(overhead + EXECUTION_TIME_PER_CONFIRMATION * confirmation_count);
-            let finished_at = started_at + duration;
+            let finished_at = started_at + duration + get_remaining_cost(&report, cost);
             if duration > MAX_REPLAY_TIME && self.config.overrunning_validators.contains(&node) {
                 process.slow_replays.extend(replayed.map(|h| (h.compute_id(), finished_at)));
             }
             return self.schedule_job(finished_at, index, thread, Input::Forked(fork, report));
         }
-        let finished_at = started_at + overhead;
+        let mut finished_at = started_at + overhead;
+        let output = process.executor.run_task(task);
+        if let Some(TaskOutput::Report(report)) = &output {
+            finished_at += get_remaining_cost(report, cost);
+        }
         process.executor_busy_until = finished_at;
-        let input = match process.executor.run_task(task) {
+        let input = match output {
             Some(TaskOutput::Report(report)) => Input::Event(Event::Executed(report)),
             Some(TaskOutput::Finalized(publication)) => {
                 self.record_publication(index, publication, false)
@@ -359,8 +375,17 @@ impl Cluster {
     /// Syncs what has been appended, then delivers `event`. Overlapping syncs share their time.
     pub(crate) fn sync_disk(&mut self, index: usize, event: Option<Event>) {
         let max_time = self.config.max_fsync_time;
-        let finished_at = self.now() + self.sample_duration(max_time / 10, max_time);
+        let now = self.now();
+        let mut finished_at = now + self.sample_duration(max_time / 10, max_time);
         let host = &mut self.hosts[index];
+        if let Some(sync_time) = host.sync_time {
+            // A write joins the sync that waits for the running one.
+            let busy_until = host.get_process().disk_busy_until;
+            let has_waiting_sync = busy_until >= now + sync_time;
+            finished_at = busy_until.max(now) + sync_time * u32::from(!has_waiting_sync);
+            // Up to four votes, each after the sync that is running.
+            self.checker.record_slow_task(finished_at, 8 * sync_time);
+        }
         let record_count = host.disk.record_count();
         let process = host.get_process();
         process.disk_busy_until = process.disk_busy_until.max(finished_at);

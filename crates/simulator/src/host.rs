@@ -101,6 +101,8 @@ pub struct Host {
     /// Counts the starts, so that a process receives no input of an earlier one.
     pub incarnation: u32,
     pub clock_offset_ms: i64,
+    /// See [`crate::Cluster::set_sync_time`].
+    pub sync_time: Option<Duration>,
     /// When the process last started, resumed, had its clock set or, as a validator, imported a part of a snapshot.
     pub undisturbed_since: Duration,
     /// When the node first held the latest final block after `undisturbed_since`, if this is later.
@@ -128,6 +130,7 @@ impl Host {
             process: None,
             incarnation: 0,
             clock_offset_ms: 0,
+            sync_time: None,
             undisturbed_since: Duration::ZERO,
             caught_up_at: Duration::ZERO,
             has_record_since: Duration::ZERO,

@@ -76,6 +76,10 @@ impl Attempt {
         &self.high_qc
     }
 
+    pub fn closes_at(&self) -> Instant {
+        self.closes_at
+    }
+
     /// Returns the phase at `now`, and when it ends.
     pub fn get_phase(&self, now: Instant) -> (AttemptPhase, Option<Instant>) {
         let expires_at =

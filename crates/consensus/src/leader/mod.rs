@@ -4,6 +4,7 @@
 mod announcer;
 mod collector;
 mod failure_detector;
+mod fallback_timer;
 mod handback;
 mod heartbeats;
 mod proposer;
@@ -17,6 +18,7 @@ use hinterland_types::{Nonce, Role, SigningKey};
 use self::announcer::Announcer;
 use self::collector::Suspects;
 use self::failure_detector::FailureDetector;
+use self::fallback_timer::FallbackTimer;
 use self::handback::Handback;
 use self::heartbeats::HeartbeatSender;
 use self::proposer::{Inputs, Proposer};
@@ -35,6 +37,7 @@ pub(crate) struct Leader {
     /// Present while this node leads the current term.
     pub proposer: Option<Proposer>,
     pub detector: FailureDetector,
+    fallback_timer: FallbackTimer,
     handback: Handback,
     pub votes: VoteAggregator,
     pub timeouts: TimeoutAggregator,
@@ -54,6 +57,7 @@ impl Leader {
             nonce,
             proposer: None,
             detector: FailureDetector::default(),
+            fallback_timer: FallbackTimer::default(),
             handback: Handback::default(),
             votes: VoteAggregator::default(),
             timeouts: TimeoutAggregator::default(),
@@ -86,8 +90,16 @@ impl Leader {
     ) {
         let certificates = replica.certificates();
         self.follow_term(context, certificates);
+        let replaced_at = self.proposer.as_ref().and_then(Proposer::find_replacement_time);
+        self.fallback_timer.observe_chain(context, replica, replaced_at);
         if let Some(proposer) = self.proposer.as_mut().filter(|_| replica.has_recovery_quorum()) {
-            let inputs = Inputs { replica, fallback, detector: &self.detector, votes: &self.votes };
+            let inputs = Inputs {
+                replica,
+                fallback,
+                detector: &self.detector,
+                votes: &self.votes,
+                fallback_timer: &self.fallback_timer,
+            };
             proposer.poll_proposal(context, &inputs, &self.leader_key, demand);
         }
         let justify_view = self.proposer.as_ref().and_then(Proposer::find_justify_view);

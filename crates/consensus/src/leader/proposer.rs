@@ -17,6 +17,7 @@ use hinterland_types::{
 };
 
 use super::failure_detector::FailureDetector;
+use super::fallback_timer::FallbackTimer;
 use super::scheduler::Scheduler;
 use super::votes::VoteAggregator;
 use crate::context::{Context, PeerError, Ticker};
@@ -43,6 +44,8 @@ struct OpenProposal {
     resend: Ticker,
     /// The proposed block, once this node has executed it.
     executed_block: Option<BlockRef>,
+    /// Whether the previous proposal had an `executed_block`.
+    follows_executed_block: bool,
 }
 
 /// What a proposer reads.
@@ -51,6 +54,7 @@ pub(super) struct Inputs<'a> {
     pub fallback: &'a Fallback,
     pub detector: &'a FailureDetector,
     pub votes: &'a VoteAggregator,
+    pub fallback_timer: &'a FallbackTimer,
 }
 
 #[derive(Default)]
@@ -74,6 +78,13 @@ impl Proposer {
     /// Returns the view of the certificate that the open proposal carries.
     pub fn find_justify_view(&self) -> Option<View> {
         Some(self.open.as_ref()?.proposal.justify.view())
+    }
+
+    /// Returns when the open proposal has replaced an executed block by a fallback block, if it has.
+    pub fn find_replacement_time(&self) -> Option<Instant> {
+        let open = self.open.as_ref()?;
+        (matches!(open.phase, Phase::Fallback(_)) && open.follows_executed_block)
+            .then_some(open.proposed_at)
     }
 
     pub fn handle_connection(&mut self, context: &mut Context, replica: &Replica, peer: NodeId) {
@@ -189,18 +200,28 @@ impl Proposer {
         inputs: &Inputs,
     ) -> Option<(ReplacementReason, Phase)> {
         let replica = inputs.replica;
-        let OpenProposal { phase, proposal, proposed_at, .. } = self.open.as_ref()?;
+        let OpenProposal { phase, proposal, proposed_at, executed_block, .. } =
+            self.open.as_ref()?;
         let parent = proposal.justify.block();
         // A parent that was final before its own slot must not shorten the time of the backups.
         let final_age = context.now.monotonic.duration_since(replica.progress_at());
         let lead_time = final_age.saturating_sub(context.get_slot_age(parent.slot));
+        let block = executed_block.and_then(|block| replica.tree().find_block(block));
+        let vote_count = inputs.votes.count_votes(proposal.data().view);
+        let delay = inputs.fallback_timer.find_delay(
+            context,
+            replica,
+            block.map(|b| &**b),
+            *proposed_at,
+            vote_count,
+        );
         let mut fallback_at = replica.progress_at()
             + lead_time.min(context.timing.clock_skew_allowance)
-            + context.timing.fallback_proposal_delay;
+            + delay.unwrap_or_default();
         // A backup's block gets a round trip for its certificate, however late it was proposed. Once a
         // validator has voted for it, the others also get the repair delay and a round trip to fetch it.
         if matches!(phase, Phase::Named(_) | Phase::Reassigned { .. }) {
-            let has_vote = inputs.votes.count_votes(proposal.data().view) > 0;
+            let has_vote = vote_count > 0;
             let repair_time = (context.timing.resend_interval + 2 * context.timing.network_delay)
                 * u32::from(has_vote);
             fallback_at =
@@ -211,6 +232,7 @@ impl Proposer {
             inputs.fallback.blocks.iter().filter(|b| !replica.tree().is_invalid(b.to_ref()));
         if !matches!(phase, Phase::Fallback(_))
             && parent == replica.certificates().final_block()
+            && delay.is_some()
             && context.poll_deadline(fallback_at)
             && let Some(block) = blocks.min_by_key(|b| replica.is_offender(b.header().producer))
         {
@@ -290,12 +312,15 @@ impl Proposer {
         let data = justify.create_vote_data(view, block);
         let signed = SignedProposal::sign(context.chain, leader_key, data);
         let message = Arc::new(Proposal { signed, justify: QuorumCertificate::clone(&justify) });
+        let follows_executed_block =
+            self.open.as_ref().is_some_and(|open| open.executed_block.is_some());
         let open = self.open.insert(OpenProposal {
             phase,
             proposal: VerifiedProposal::new(message, justify),
             proposed_at: now,
             resend: Ticker::starting_at(expected_at + context.timing.resend_interval),
             executed_block: None,
+            follows_executed_block,
         });
         let mut recipients = Vec::from_iter(context.iter_nodes());
         if context.topology.is_large() {

@@ -69,8 +69,11 @@ impl Scheduler {
         prefers_own: bool,
     ) -> (ProducerIndex, Slot) {
         let Context { chain, timing, .. } = *context;
-        for ((producer, _), _) in self.deadlines.extract_if(.., |_, at| context.poll_deadline(*at))
-        {
+        // A producer may take as long for its block as this node takes for the draft.
+        let is_missed = |&(_, slot): &_, at: &mut Instant| {
+            context.poll_deadline(*at + replica.get_slot_extension(context, slot))
+        };
+        for ((producer, _), _) in self.deadlines.extract_if(.., is_missed) {
             *self.miss_counts.entry(producer).or_default() += 1;
         }
         // A slot beyond `last_slot` was chosen while this node's clock was ahead.
@@ -105,7 +108,8 @@ impl Scheduler {
         if replica.certificates().high_qc().block() != parent {
             assignment.deadline = get_deadline(context, slot);
         }
-        let is_overdue = context.poll_deadline(assignment.deadline);
+        let is_overdue =
+            context.poll_deadline(assignment.deadline + replica.get_slot_extension(context, slot));
         let request = BuildRequest { term, slot, parent, is_overdue };
         for (rank, producer) in producers.into_iter().enumerate() {
             let is_alive = detector.is_alive(context, producer.into());
@@ -159,7 +163,9 @@ impl Scheduler {
         slot: Slot,
     ) -> Option<ProducerIndex> {
         let assignment = self.assignment.as_ref();
-        let assignment = assignment.filter(|a| a.slot == slot && context.is_due(a.deadline))?;
+        let extension = replica.get_slot_extension(context, slot);
+        let assignment =
+            assignment.filter(|a| a.slot == slot && context.is_due(a.deadline + extension))?;
         let backups = assignment.asked_producers.iter().copied().filter(|&producer| {
             producer != assigned
                 && detector.is_alive(context, producer.into())

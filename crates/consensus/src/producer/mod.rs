@@ -1,6 +1,7 @@
 //! A producer: it accepts batches from clients, and builds a block when the leader asks for one.
 
 mod admission;
+mod deferrals;
 mod draft;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use hinterland_types::{
 };
 
 pub(crate) use self::admission::handle_submission;
+use self::deferrals::Deferrals;
 use self::draft::send_draft;
 use crate::context::{Context, Ticker};
 use crate::replica::{Demand, Replica, get_key};
@@ -31,7 +33,9 @@ pub(crate) struct Producer {
     /// final ones in a row are limited, or a faulty leader could keep all blocks small.
     limited_slot: Option<Slot>,
     final_slot: Slot,
-    is_building: bool,
+    deferrals: Deferrals,
+    /// The draft of the running build that not every node has, and when they get it.
+    unsent_draft: Option<(Arc<Manifest>, Instant)>,
     request_limiter: RateLimiter<Term>,
     /// The `attempt` of the latest build. It starts at a random value, so that a producer that
     /// restarts does not repeat one, whatever its clock and its disk hold.
@@ -51,7 +55,8 @@ impl Producer {
             drafted_slot: Slot(0),
             limited_slot: None,
             final_slot: Slot(0),
-            is_building: false,
+            deferrals: Deferrals::default(),
+            unsent_draft: None,
             request_limiter: RateLimiter::default(),
             attempt: u32::from_le_bytes(nonce.0.as_chunks().0[0]),
             waiting_since: now,
@@ -79,8 +84,9 @@ impl Producer {
     }
 
     pub fn handle_report(&mut self, context: &mut Context, report: &ExecutionReport) {
-        let ExecutionReport::Built { result, .. } = report else { return };
-        self.is_building &= report.is_fallback_build();
+        let ExecutionReport::Built { template, result, .. } = report else { return };
+        self.deferrals.finish_build(context, template);
+        self.unsent_draft.take_if(|(draft, _)| draft.header.header.attempt == template.attempt);
         match result {
             Ok(block) if report.is_fallback_build() => {
                 context.multicast(context.iter_nodes(), Message::for_fallback_block(block))
@@ -97,11 +103,13 @@ impl Producer {
     }
 
     pub fn end_epoch(&mut self, context: &Context) {
+        self.unsent_draft = None;
         self.request = None;
         self.waiting_since = context.now.monotonic;
     }
 
     pub fn handle_final_block(&mut self, context: &Context, block: &Block) {
+        self.deferrals.handle_final_block(context, block);
         if block.header().producer == self.index && !block.batches().is_empty() {
             self.final_slot = block.header().slot;
             self.waiting_since = context.now.monotonic;
@@ -116,6 +124,8 @@ impl Producer {
         demand: &mut Demand,
     ) {
         self.complain_if_omitted(context, replica);
+        self.deferrals.defer_slow_batches(context, replica);
+        self.poll_draft(context);
         self.build_on_draft(context, replica, demand);
         self.request = self.request.or_else(|| self.predict_request(context, replica));
         self.requested_slot = self.request.map_or(self.requested_slot, |request| request.slot);
@@ -123,13 +133,16 @@ impl Producer {
         self.request.take_if(|request| {
             request.parent.height < tree.finalized().height
                 || tree.ends_epoch(request.parent, context.chain.epoch())
-                || context.get_slot_age(request.slot) > context.timing.max_block_age
+                || context.get_slot_age(request.slot)
+                    > replica.get_max_block_age(context, request.slot)
         });
         let Some(BuildRequest { term, slot, parent, is_overdue }) = self.request else { return };
         demand.blocks.push(parent);
-        if self.is_building
+        let is_early = self.deferrals.has_single_retry(context, replica);
+        let lead_time = context.chain.parameters().block_interval() * u32::from(is_early);
+        if !self.deferrals.can_start_build()
             || tree.find_executed(parent).is_none_or(|found| found.block() != parent)
-            || !context.poll_deadline(context.get_slot_deadline(slot, Duration::ZERO))
+            || !context.poll_deadline(context.get_slot_deadline(slot, lead_time))
             || !context.try_acquire(&mut self.request_limiter, term, context.timing.build_interval)
         {
             return;
@@ -145,7 +158,7 @@ impl Producer {
         self.limited_slot = is_limited.then_some(slot).or(self.limited_slot);
         let ancestors = Vec::from_iter(tree.iter_ancestors(get_key(parent)).map(|e| &*e.block));
         let status = SlotStatus { is_overdue, is_limited };
-        demand.builds.push(self.start_build(context, (parent, &ancestors), slot, status));
+        demand.builds.push(self.start_build(context, replica, (parent, &ancestors), slot, status));
     }
 
     /// Builds this producer's own slot on the draft of a slow predecessor. Waiting for that block would
@@ -154,7 +167,7 @@ impl Producer {
     fn build_on_draft(&mut self, context: &mut Context, replica: &Replica, demand: &mut Demand) {
         let Some(&(ref draft, parent, executed_at)) = replica.find_pending_draft() else { return };
         let slot = parent.slot.next();
-        if self.is_building
+        if !self.deferrals.can_start_build()
             || [self.requested_slot, self.drafted_slot].contains(&slot)
             || context.chain.get_producer(slot, 0) != self.index
             || !context.poll_deadline(context.get_slot_deadline(slot, Duration::ZERO))
@@ -169,6 +182,7 @@ impl Producer {
         let ancestors = Vec::from_iter([&**draft.as_block()].into_iter().chain(ancestors));
         demand.builds.push(self.start_build(
             context,
+            replica,
             (parent, &ancestors),
             slot,
             SlotStatus::default(),
@@ -179,17 +193,37 @@ impl Producer {
     fn start_build(
         &mut self,
         context: &mut Context,
+        replica: &Replica,
         (parent, ancestors): (BlockRef, &[&Block]),
         slot: Slot,
         status: SlotStatus,
     ) -> (BlockTemplate, Vec<Arc<Batch>>) {
         self.attempt = self.attempt.wrapping_add(1) % BlockHeader::FALLBACK_ATTEMPT;
-        self.is_building = true;
         let Self { index: producer, attempt, .. } = *self;
         let template = BlockTemplate { parent, slot, producer, attempt, size_limit: u32::MAX };
-        let candidates = context.data.select_batches(slot, ancestors, status);
-        send_draft(context, &template, &candidates);
+        let select_batches = |context: &mut Context, is_eligible: &dyn Fn(&Batch) -> bool| {
+            context.data.select_batches(slot, ancestors, status, is_eligible)
+        };
+        let candidates = self.deferrals.start_build(
+            context,
+            replica,
+            template,
+            status.is_overdue,
+            select_batches,
+        );
+        let delay = context.timing.slow_draft_delay * u32::from(!self.deferrals.is_retrying());
+        let send_at = context.now.monotonic + delay;
+        self.unsent_draft =
+            send_draft(context, &template, &candidates).map(|draft| (draft, send_at));
+        self.poll_draft(context);
         (template, candidates)
+    }
+
+    /// Lets the other nodes execute a slow block while it is built, and so learn to wait for it.
+    fn poll_draft(&mut self, context: &mut Context) {
+        if let Some((draft, _)) = self.unsent_draft.take_if(|(_, at)| context.poll_deadline(*at)) {
+            broadcast_manifest(context, draft, true);
+        }
     }
 
     /// Returns the request that the leader is about to send, if this producer's slot has started.
@@ -216,6 +250,9 @@ impl Producer {
             || !replica.is_caught_up(context.chain, context.timing)
             // Connections can survive a partition, and would deliver the complaints at its end.
             || context.is_due(replica.progress_at() + context.timing.get_isolation_timeout())
+            // No leader can remedy the slow disks or blocks for which validators extend their timeouts.
+            || (!replica.certificates().term().is_attempt()
+                && context.is_due(replica.progress_at() + context.timing.compute_max_regular_gap()))
         {
             self.waiting_since = context.now.monotonic;
         }

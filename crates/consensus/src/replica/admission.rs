@@ -52,7 +52,8 @@ impl Replica {
 
     fn admits_unrequested(&self, context: &Context, sender: NodeId, block: &Block) -> bool {
         sender.role.can_lead()
-            && get_slot_distance(context, block) <= context.timing.max_block_age
+            && get_slot_distance(context, block)
+                <= self.get_max_block_age(context, block.header().slot)
             && self.fits_quota(block)
     }
 

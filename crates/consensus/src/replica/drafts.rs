@@ -79,11 +79,11 @@ impl Replica {
         if (header.parent_id, header.height, header.slot) == (parent.id, parent.height.next(), slot)
             && self.tree.is_executed(parent)
             && self.tree.iter_children(parent).all(|entry| entry.block.header().is_fallback())
-            && self.tasks.admits_uncertified(draft.as_block())
+            && self.tasks.admits_uncertified(context, draft.as_block())
         {
             context.emit(Action::Execute(Task::ExecuteDraft(draft.clone())));
-            self.tasks.start_replay(context, draft.as_block().clone());
             self.drafts.started = Some(header.clone());
+            self.track_replay(context, draft.as_block().clone());
             self.remove_obsolete_drafts();
         }
     }

@@ -10,6 +10,7 @@ use hinterland_types::{
 
 use super::Replica;
 use super::block_tree::{BlockState, Branch, Entry, get_key};
+use super::overruns::{TaskId, Workload};
 use crate::context::Context;
 use crate::snapshot::MAX_PROOF_HEADERS;
 use crate::{Action, ExecutionReport, Task};
@@ -122,8 +123,13 @@ impl Replica {
     }
 
     pub fn handle_report(&mut self, context: &mut Context, report: &ExecutionReport) {
-        if let ExecutionReport::Built { template, .. } = report {
+        if let ExecutionReport::Built { template, result, .. } = report {
+            self.overruns.finish_task(context, TaskId::Build(*template), result.is_ok());
             self.tasks.build_parents.extract_if(.., |parent| *parent == template.parent).next();
+        }
+        if let ExecutionReport::Replayed { block, result, has_taken_draft, .. } = report {
+            let is_complete = result.is_ok() && !has_taken_draft;
+            self.overruns.finish_task(context, TaskId::Replay(block.id()), is_complete);
         }
         if let ExecutionReport::Replayed { block, result, .. } = report
             && let (Some(duration), Ok(())) = (self.tasks.finish_replay(context, block), result)
@@ -163,6 +169,11 @@ impl Replica {
                 }
             }
             ExecutionReport::DraftExecuted { draft, result } => {
+                self.overruns.finish_task(
+                    context,
+                    TaskId::Replay(draft.as_block().id()),
+                    result.is_ok(),
+                );
                 self.tasks.finish_draft(context, draft, result.as_deref().ok());
                 self.drafts.record_result(context, draft, result.as_deref().ok());
             }
@@ -186,6 +197,8 @@ impl Replica {
     pub fn execute_blocks(&mut self, context: &mut Context, demand: Demand) {
         for (template, candidates) in demand.builds {
             self.tasks.build_parents.push(template.parent);
+            let workload = Workload::classify_block(context, template.slot, &candidates);
+            self.overruns.start_task(context, TaskId::Build(template), workload);
             context.emit(Action::Execute(Task::Build { template, candidates }));
         }
         self.tree.mark_final_blocks(self.certificates.final_block());
@@ -242,12 +255,19 @@ impl Replica {
     fn start_replay(&mut self, context: &mut Context, block: Arc<Block>, is_certified: bool) {
         if self.tasks.is_executing_draft_of(&block) {
             self.store_early(context, &block);
-        } else if is_certified || self.tasks.admits_uncertified(&block) {
+        } else if is_certified || self.tasks.admits_uncertified(context, &block) {
             context.emit(Action::Execute(Task::Replay(block.clone())));
             self.store_early(context, &block);
             self.tree.set_state(&block, BlockState::Executing);
-            self.tasks.start_replay(context, block);
+            self.track_replay(context, block);
         }
+    }
+
+    /// `block` may be that of a draft.
+    pub(super) fn track_replay(&mut self, context: &Context, block: Arc<Block>) {
+        let workload = Workload::classify_block(context, block.header().slot, block.batches());
+        self.overruns.start_task(context, TaskId::Replay(block.id()), workload);
+        self.tasks.start_replay(context, block);
     }
 
     /// Returns a primary's block that the leader is likely to propose next. Replaying it now takes

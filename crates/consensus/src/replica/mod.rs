@@ -12,6 +12,7 @@ mod certificates;
 mod drafts;
 mod evidence;
 mod execution;
+mod overruns;
 mod penalties;
 mod proposals;
 mod recovery;
@@ -19,6 +20,7 @@ mod sync;
 mod tasks;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) use archives::Archives;
 pub(crate) use block_tree::{BlockState, BlockTree, ExecutedBlock, get_key};
@@ -28,8 +30,9 @@ pub(crate) use execution::Demand;
 use hinterland_dissemination::BlockKey;
 use hinterland_types::{
     Block, BlockRef, Chain, Directory, Evidence, FinalityProof, Height, NodeId, NodeState, Nonce,
-    ProducerIndex, Restore, VoteData,
+    ProducerIndex, Restore, Slot, VoteData,
 };
+pub(crate) use overruns::{Overruns, Workload};
 pub(crate) use proposals::VerifiedProposal;
 pub(crate) use recovery::{check_status_quorum, hash_nonce};
 
@@ -70,6 +73,7 @@ pub(crate) struct Replica {
     /// The blocks that the node is working towards on a leader's word, in order of priority.
     uncertified_blocks: Vec<BlockRef>,
     tasks: TaskTracker,
+    overruns: Overruns,
     drafts: Drafts,
     /// The sender and the proof of the write set that the executor is applying.
     applying: Option<(NodeId, FinalityProof)>,
@@ -134,6 +138,7 @@ impl Replica {
             progress_poll: Ticker::default(),
             uncertified_blocks: Vec::new(),
             tasks: TaskTracker::default(),
+            overruns: Overruns::default(),
             drafts: Drafts::default(),
             applying: None,
             new_final_blocks: Vec::new(),
@@ -227,6 +232,35 @@ impl Replica {
     /// Returns when the replay of a block within `base_block_size` was last beyond its budget.
     pub fn get_overload_time(&self, context: &Context) -> Instant {
         self.tasks.get_overload_time(context)
+    }
+
+    /// Iterates over the running replays whose height has another final block, each with the time of its start.
+    pub fn iter_obsolete_replays(&self) -> impl Iterator<Item = &(Arc<Block>, Instant)> {
+        let finalized = self.tree.finalized();
+        self.tasks
+            .iter_replays()
+            .filter(move |(block, _)| block.header().height <= finalized.height)
+    }
+
+    pub fn overruns(&self) -> &Overruns {
+        &self.overruns
+    }
+
+    /// `pending_sequence` is that of the `Action::Persist` for which the validator waits.
+    pub fn observe_sync(&mut self, context: &Context, pending_sequence: Option<u64>) {
+        self.overruns.observe_sync(context, pending_sequence);
+    }
+
+    /// Returns the extension of a leader's timeout that began with `slot`.
+    pub fn get_slot_extension(&self, context: &Context, slot: Slot) -> Duration {
+        self.overruns
+            .get_leader_extension(context, context.now.monotonic - context.get_slot_age(slot))
+    }
+
+    /// Returns the age up to which an uncertified block of `slot` is accepted.
+    pub fn get_max_block_age(&self, context: &Context, slot: Slot) -> Duration {
+        let started_at = context.now.monotonic - context.get_slot_age(slot);
+        context.timing.max_block_age + self.overruns.get_extension(context, started_at)
     }
 
     /// Returns whether a quorum's statuses have arrived, so that `high_qc` covers every lock.

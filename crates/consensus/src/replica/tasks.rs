@@ -31,16 +31,25 @@ impl TaskTracker {
         self.replays.iter().map(|(block, _)| block.to_ref()).chain(self.build_parents.clone())
     }
 
+    /// Iterates over the running replays, each with the time of its start.
+    pub fn iter_replays(&self) -> impl Iterator<Item = &(Arc<Block>, Instant)> {
+        self.replays.iter()
+    }
+
     /// Uncertified blocks replay one at a time, which bounds the work that faulty nodes can cause.
     /// Empty ones have their own queue, so a fallback block waits for no batch.
     ///
     /// A replay at a lower height is obsolete, since the parent of `block` is executed. A block of
     /// under half its size passes it, so all replays together have at most twice the largest size.
-    pub fn admits_uncertified(&self, block: &Block) -> bool {
-        self.replays.iter().all(|(other, _)| {
+    /// Any block passes a single obsolete replay that has outlasted `stall_timeout`, whose size may not show its cost.
+    pub fn admits_uncertified(&self, context: &Context, block: &Block) -> bool {
+        self.replays.iter().all(|(other, started_at)| {
+            let is_overdue = context.is_due(*started_at + context.timing.stall_timeout)
+                && self.replays.len() == 1;
             other.batches().is_empty() != block.batches().is_empty()
                 || (other.header().height < block.header().height
-                    && other.count_payload_bytes() > 2 * block.count_payload_bytes())
+                    && (is_overdue
+                        || other.count_payload_bytes() > 2 * block.count_payload_bytes()))
         })
     }
 

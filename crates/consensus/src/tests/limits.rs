@@ -106,6 +106,21 @@ fn uncertified_chain_that_a_leader_makes_a_producer_build_is_evicted() {
 }
 
 #[test]
+fn builds_that_a_leader_requests_during_a_stall_are_released() {
+    let parent = FIXTURE.chain.genesis_block();
+    let request_build = |producer: &mut TestNode, _| {
+        producer.advance_time_ms(500);
+        let slot = producer.get_current_slot();
+        let request = BuildRequest { term: Term(0), slot, parent, is_overdue: false };
+        producer.deliver_message(LEADER, Message::BuildRequest(request));
+    };
+    let mut producer = TestNode::start_recovered(PRODUCER);
+    // The producer holds its executed blocks for twice `max_block_age`.
+    (0..20).for_each(|index| request_build(&mut producer, index));
+    assert_bounded_memory(&mut producer, request_build);
+}
+
+#[test]
 fn flood_of_proposals_causes_one_pending_write() {
     let mut validator = TestNode::start_recovered(VALIDATOR);
     let justify = create_genesis_qc();

@@ -18,6 +18,9 @@ fn write_refusal_timeout_exceeds_the_longest_gap_at_every_network_delay() {
                 let timing = Timing::new(adopted.as_ref().unwrap_or(&chain));
                 let gap = timing.compute_max_gap().max(timing.compute_max_gap_after_partition());
                 assert!(gap < timing.write_refusal_timeout || producer_count > 7, "{timing:?}");
+                let slow_gap = timing.compute_max_gap() + Duration::from_millis(200);
+                let is_within_5_s = slow_gap + timing.stall_slack < Duration::from_secs(5);
+                assert!(is_within_5_s || timing.stall_slack.is_zero(), "{timing:?}");
                 if network_delay_ms <= 50 && block_interval_ms <= 500 {
                     assert_eq!(timing.write_refusal_timeout, Duration::from_secs(5));
                 }

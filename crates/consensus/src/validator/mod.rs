@@ -103,7 +103,7 @@ impl Validator {
         }
         if let Some(vote) = self.voter.take_durable_vote().map(Arc::new) {
             send_vote(context, &vote);
-            self.monitor.suspicion.record_vote(context, &vote.data);
+            self.monitor.suspicion.record_vote(context, replica, &vote.data);
             if self.recent_votes.len() == RECENT_VOTE_COUNT {
                 self.recent_votes.pop_front();
             }

@@ -141,15 +141,19 @@ fn poll_state(
     monitor: &LeaderMonitor,
 ) -> State {
     if let Some(attempt) = fallback.attempt() {
-        let (phase, ends_at) = attempt.get_phase(context.now.monotonic);
-        ends_at.into_iter().for_each(|deadline| context.set_timer(deadline));
+        // The extension is zero until the close, so the steps of the agreement stay equal.
+        let extension = replica.overruns().get_local_extension(context, attempt.closes_at());
+        let extension = extension.min(context.now.monotonic.duration_since(attempt.closes_at()));
+        let (phase, ends_at) = attempt.get_phase(context.now.monotonic - extension);
+        ends_at.into_iter().for_each(|deadline| context.set_timer(deadline + extension));
         let has_choice = fallback.find_choice(context, replica.tree()).is_some();
         let is_skipped = fallback.resume.is_skipped(attempt.term());
         return State::Attempting { phase, has_choice, is_skipped };
     }
+    let extension = replica.overruns().get_extension(context, replica.progress_at());
     // Without a fallback block no producer is reachable, and no other term would help.
     let is_stalled = fallback.blocks.iter().next().is_some()
-        && context.poll_deadline(replica.progress_at() + context.timing.stall_timeout);
+        && context.poll_deadline(replica.progress_at() + context.timing.stall_timeout + extension);
     let certificates = replica.certificates();
     if !certificates.term().is_attempt() {
         let replacement = monitor.poll_replacement(context, &fallback.responsiveness);

@@ -116,7 +116,9 @@ impl Rounds {
             && held.is_some_and(|held| held.header().is_fallback() && held.batches().is_empty());
         let max_height = replica.tree().finalized().height.0 + timing.max_unfinalized_heights;
         context.poll_deadline(context.get_slot_deadline(block.slot, timing.clock_skew_allowance))
-            && (is_fallback || context.get_slot_age(block.slot) <= timing.max_block_age)
+            && (is_fallback
+                || context.get_slot_age(block.slot)
+                    <= replica.get_max_block_age(context, block.slot))
             && (is_fallback || !replica.tree().has_old_rules(block))
             && block.height.0 <= max_height
             && self.count_votes(data) < MAX_VOTES_PER_JUSTIFY

@@ -60,8 +60,8 @@ pub(crate) struct Suspicion {
     rotation_started_at: Instant,
     /// Why the leader should be replaced, and until when.
     verdict: Option<(TimeoutReason, Instant)>,
-    /// The view and the time of the vote whose certificate is awaited.
-    awaited_vote: Option<(View, Instant)>,
+    /// The view and the time of the vote whose certificate is awaited, and the time of the final block before it.
+    awaited_vote: Option<(View, Instant, Instant)>,
     certificates: LatenessCounter,
     producers: BTreeMap<ProducerIndex, ProducerRecord>,
 }
@@ -84,14 +84,21 @@ impl Suspicion {
     }
 
     /// Only commit rounds count, because a first round also waits for data and for replay.
-    pub fn record_vote(&mut self, context: &Context, vote: &VoteData) {
+    pub fn record_vote(&mut self, context: &Context, replica: &Replica, vote: &VoteData) {
         if vote.get_finalized_block().is_some() && !vote.view.term.is_attempt() {
-            self.awaited_vote.get_or_insert((vote.view, context.now.monotonic));
+            self.awaited_vote.get_or_insert((
+                vote.view,
+                context.now.monotonic,
+                replica.progress_at(),
+            ));
         }
     }
 
     pub fn record_certificate(&mut self, context: &Context, high_view: View) {
-        if let Some((_, voted_at)) = self.awaited_vote.take_if(|(view, _)| *view <= high_view) {
+        if let Some((_, voted_at, progress_at)) = self.awaited_vote.take_if(|(view, ..)| *view <= high_view)
+            // A leader that causes such a gap loses its term in an attempt, and no other can remedy slow disks.
+            && !context.is_due(progress_at + context.timing.compute_max_regular_gap())
+        {
             // Queues on the validators' own links are no fault of the leader.
             let max_delay =
                 context.timing.late_certificate_delay + context.data.estimate_queue_delay();

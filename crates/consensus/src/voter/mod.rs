@@ -85,6 +85,11 @@ impl Voter {
         self.durable_sequence = self.durable_sequence.max(sequence);
     }
 
+    /// Returns the sequence number of the `Action::Persist` that is not yet durable.
+    pub fn find_pending_sequence(&self) -> Option<u64> {
+        (self.durable_sequence < self.requested_sequence).then_some(self.requested_sequence)
+    }
+
     pub fn locked_qc(&self) -> Option<&QuorumCertificate> {
         self.safety_rules.record().map(|record| &record.locked_qc)
     }

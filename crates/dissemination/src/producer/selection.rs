@@ -35,11 +35,11 @@ impl Producer {
     pub fn select_batches(
         &mut self,
         context: &mut Context,
-        store: &mut ChunkStore,
-        verifier: &Verifier,
+        (store, verifier): (&mut ChunkStore, &Verifier),
         slot: Slot,
         ancestors: &[&Block],
         SlotStatus { is_overdue, is_limited }: SlotStatus,
+        is_eligible: &dyn Fn(&Batch) -> bool,
     ) -> Vec<Arc<Batch>> {
         self.send_queued_batches(context, store, 1);
         let included = ancestors.iter().flat_map(|block| block.batches());
@@ -58,6 +58,7 @@ impl Producer {
             let runs = self.pool.iter_stream(id, stream.first_needed);
             for (&location, candidate) in runs.take_while(|(_, c)| c.run_indexes.end <= end_index) {
                 if (candidate.is_verified || !is_suspect)
+                    && is_eligible(&candidate.batch)
                     && !included.contains(&candidate.batch.id())
                     && candidate.batch.check_expiry(&context.chain, slot).is_ok()
                     && selected_keys.insert(get_batch_key(&candidate.batch))
@@ -90,6 +91,10 @@ impl Producer {
         order_candidates(context, slot, &mut candidates);
         self.selection = (candidates, is_full && !is_limited);
         self.selection.0.iter().map(|(_, candidate)| candidate.batch.clone()).collect()
+    }
+
+    pub fn is_quorum_overrun(&self) -> bool {
+        self.quorum.replay_capacity().is_some_and(|capacity| capacity <= MIN_SIZE_LIMIT)
     }
 
     /// Returns the least of what a quorum replays in time, what this producer's late blocks allow, and

@@ -219,11 +219,11 @@ fn repeated_batch_is_queued_once_and_a_final_block_removes_executed_and_expired_
     producer.submit_batch(&mut context, executed).unwrap();
     let selected = producer.select_batches(
         &mut context,
-        &mut store,
-        &Verifier::default(),
+        (&mut store, &Verifier::default()),
         Slot(2),
         &[],
         SlotStatus::default(),
+        &|_| true,
     );
     assert_eq!((selected, producer.queue.byte_count()), (vec![waiting], 0));
 }

@@ -61,12 +61,18 @@ impl Checker {
         let starts = [state_since, current];
         let since = starts.into_iter().map(|at| at.unwrap_or(now)).fold(finalized_at, Ord::max);
         // Another quorum may become available before a `since` that is in the future.
-        self.next_gap_check = since.min(now) + MAX_FINALITY_GAP;
+        self.next_gap_check = since.min(now) + MAX_FINALITY_GAP + self.slow_task_delay;
         if now >= self.next_gap_check {
             let height = Height(self.final_blocks.len() as u64);
             return Err(Violation::FinalityGap { height, since });
         }
         Ok(())
+    }
+
+    /// Records a task that a test has made slow until `finished_at`. It may add `delay` to the gap.
+    pub fn record_slow_task(&mut self, finished_at: Duration, delay: Duration) {
+        self.slow_until = self.slow_until.max(finished_at);
+        self.slow_task_delay = self.slow_task_delay.max(delay);
     }
 
     /// Returns since when the same quorum and the same honest producer have been available on a
@@ -238,6 +244,7 @@ impl Checker {
             && ((block.header().slot != slot && !may_skip_slot(chain, hosts, start))
                 || (block.header().is_fallback() && !may_fall_back))
             && self.exempt_slot != Some(slot)
+            && (self.slow_until.is_zero() || self.slow_until + SLOT_SETTLING_TIME <= start)
             // The nodes that a change adds have to catch up first.
             && (epoch == Epoch(0) || get_slot_time(chain, chain.start_block().slot) + SLOT_SETTLING_TIME <= start)
             && !self.is_leader_exempt((chain, hosts), parent, &entry, start)
@@ -245,6 +252,10 @@ impl Checker {
             && can_fill_slot(chain, hosts, start)
         {
             return Err(Violation::MissedSlot { slot });
+        }
+        if self.slow_until < now {
+            self.slow_task_delay = Duration::ZERO;
+            self.next_gap_check = self.next_gap_check.min(now + MAX_FINALITY_GAP);
         }
         self.final_blocks.push(entry);
         Ok(settled)

@@ -70,6 +70,10 @@ pub struct Checker {
     settled_trades: HashSet<TradeId>,
     /// The finality gap cannot be too long before this time.
     next_gap_check: Duration,
+    /// When the latest task ends that a test has made slow.
+    slow_until: Duration,
+    /// What the slow tasks since the last final block may add to the gap, because no peer controls them.
+    slow_task_delay: Duration,
     /// The prefix of `reference_blocks` that is durable on an honest node.
     pub final_blocks: Vec<FinalBlock>,
     pub evidence: BTreeMap<NodeId, Evidence>,
@@ -106,6 +110,8 @@ impl Checker {
             restore_sources: Vec::new(),
             settled_trades: HashSet::default(),
             next_gap_check: Duration::ZERO,
+            slow_until: Duration::ZERO,
+            slow_task_delay: Duration::ZERO,
             final_blocks: Vec::new(),
             evidence: BTreeMap::new(),
             snapshot_count: 0,

@@ -24,6 +24,7 @@ mod regressions;
 mod relays;
 mod replay_lag;
 mod restores;
+mod slow_blocks;
 mod slow_machines;
 mod snapshots;
 mod stalls;

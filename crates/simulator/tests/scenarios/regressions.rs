@@ -182,15 +182,20 @@ fn blocks_shrink_although_a_byzantine_validator_overstates_the_replay_capacity()
 }
 
 /// The primary sends heartbeats, but its slot has not started on its clock. The quorum needs a validator
-/// that takes the longest repair delay for the backups' data.
+/// that takes the longest repair delay for the backups' data. With three such validators, the leader has
+/// too few votes to wait for their disks.
 #[test]
 fn backup_fills_an_overdue_slot_although_a_needed_validator_repairs_a_chunk() -> TestResult {
+    [2..4, 1..4].into_iter().try_for_each(|indexes| check_repairs(indexes.map(validator).collect()))
+}
+
+fn check_repairs(delayed_validators: Vec<NodeId>) -> TestResult {
     let mut cluster = start_cluster(create_config(4))?;
     cluster.set_clock_offset(producer(1), -19_000);
-    cluster.set_interceptor(|Envelope { now, recipient, message, .. }| {
+    cluster.set_interceptor(move |Envelope { now, recipient, message, .. }| {
         // Slot 8 of producer-1 starts at 4,000 ms.
         let is_delayed = (4 * SECOND..5 * SECOND).contains(&now)
-            && [validator(2), validator(3)].contains(&recipient)
+            && delayed_validators.contains(&recipient)
             && carries_data(message);
         Some(SECOND / 4 * u32::from(is_delayed))
     });
