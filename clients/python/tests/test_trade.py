@@ -16,6 +16,8 @@ from hinterland import Trade
         ("buyer", "two words"),
         ("delivery_start", datetime.fromisoformat("2030-01-01T00:00")),
         ("delivery_start", datetime.fromisoformat("2030-01-01T00:05Z")),
+        ("delivery_start", datetime(2030, 3, 31, 2, 30, tzinfo=ZoneInfo("Europe/Berlin"))),
+        ("delivery_start", datetime(2030, 3, 31, 2, 30, fold=1, tzinfo=ZoneInfo("Europe/Berlin"))),
         ("duration_min", 45),
         ("quantity_mwh", 1.5),
         ("quantity_mwh", Decimal("1.0005")),

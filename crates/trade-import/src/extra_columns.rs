@@ -34,7 +34,8 @@ impl FileCurrency {
         ensure!(
             is_same_currency(code, &expected),
             "row {row_number}: the prices are in {code}, but the ledger's currency is {expected}, \
-             and nothing is converted. The operators choose it with `transaction set-currency`"
+             and nothing is converted. The operators choose it with `transaction set-currency`. If a \
+             further column states {code} for another value, pass --ignore-column with that column"
         );
         Ok(())
     }
@@ -74,8 +75,8 @@ impl ExtraColumns {
         Ok(extra_columns)
     }
 
-    /// Checks the first header or a repetition of it. The header of the price may have a symbol, as
-    /// in `price_per_mwh (€)`.
+    /// Checks the first header or a repetition of it. A header may state a currency, as
+    /// `price_per_mwh (€)` and `Amount (GBP)` do.
     pub(crate) fn check_header(&mut self, header: &StringRecord, row_number: u64) -> Result<()> {
         for (index, text) in header.iter().enumerate().take(self.columns.len()) {
             let (name, first_name) = (normalize_name(text), &self.columns[index].name);
@@ -86,9 +87,21 @@ impl ExtraColumns {
                     || (kind, ColumnKind::classify(text)) == (ColumnKind::Other, ColumnKind::Other),
                 "row {row_number} is a header with {text:?} in place of {first_name:?}"
             );
-            for symbol in text.matches(kind::is_unit_symbol).filter(|_| kind == ColumnKind::Term) {
-                let result = self.check_currency(symbol, row_number);
-                result.map_err(|error| anyhow!("row {row_number}, header {text:?}: {error}"))?;
+            let currencies = match kind {
+                ColumnKind::Term => text.matches(kind::is_unit_symbol).collect(),
+                ColumnKind::Other => kind::list_header_currencies(text),
+                _ => Vec::new(),
+            };
+            for currency in currencies {
+                let result = self.check_currency(currency, row_number);
+                let label = self.format_label(index);
+                let remedy = match kind {
+                    ColumnKind::Term => String::new(),
+                    _ => format!("; pass --ignore-column {label} to confirm it as it is"),
+                };
+                result.map_err(|error| {
+                    anyhow!("row {row_number}, header {text:?}: {error}{remedy}")
+                })?;
             }
         }
         Ok(())
@@ -103,10 +116,9 @@ impl ExtraColumns {
             }
             let text = trim_cell(cell);
             self.columns[index].has_value |= !text.is_empty();
-            let result = if kind.is_currency(text) {
-                self.check_currency(text, row_number)
-            } else {
-                kind.check_value(text)
+            let result = match kind.find_currency_text(text) {
+                Some(currency) => self.check_currency(currency, row_number),
+                None => kind.check_value(text),
             };
             if let Err(error) = result {
                 let label = self.format_label(index);

@@ -5,6 +5,7 @@
 //! [`TableOptions`] and [`ExtraColumns`] hold the checks that apply to other files of trades too.
 
 mod completeness;
+mod control_count;
 mod convention;
 mod extra_columns;
 mod header;

@@ -117,7 +117,8 @@ impl FileStyle {
             ];
             writer.write_record(indexes.iter().map(|&index| &cells[index])).unwrap();
         }
-        let trailers: [&[&str]; 3] = [&[""], &["EOF"], &["TRL", "3", "37.5"]];
+        let trade_count = trades.len().to_string();
+        let trailers: [&[&str]; 3] = [&[""], &["EOF"], &["TRL", &trade_count, "37.5"]];
         writer.write_record(choose(rng, &trailers)).unwrap();
         let text = String::from_utf8(writer.into_inner().unwrap()).unwrap();
         let text = text.replace('\n', choose(rng, &["\n", "\r\n"]));

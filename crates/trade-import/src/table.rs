@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use csv::StringRecord;
 
 use crate::FileCurrency;
+use crate::control_count::ControlCount;
 use crate::header::{COLUMNS, Cells, Header, create_reader, parse_line};
 use crate::names::Names;
 use crate::quotes::{find_quote_defect, find_stray_quote};
@@ -78,6 +79,8 @@ struct TableBuilder<'a> {
     first_commented_trade: Option<u64>,
     /// The number of the last `rows` that are control records or notes.
     trailer_count: usize,
+    /// The counts that those rows state.
+    control_counts: Vec<ControlCount>,
     truncation: Option<String>,
 }
 
@@ -102,6 +105,7 @@ impl<'a> Table<'a> {
             skipped_row_numbers: Vec::new(),
             first_commented_trade: None,
             trailer_count: 0,
+            control_counts: Vec::new(),
             truncation: None,
         };
         check_titles(text, &header, names, &mut builder.extra_columns)?;
@@ -203,7 +207,13 @@ impl TableBuilder<'_> {
         // Beyond the limit, such rows are reported as errors.
         if self.trailer_count <= MAX_TRAILER_ROWS {
             let is_trailer = quote_defect.is_none() && is_trailer(record, &cells, names);
-            self.trailer_count = if is_trailer { self.trailer_count + 1 } else { 0 };
+            if is_trailer {
+                self.trailer_count += 1;
+                self.control_counts.extend(ControlCount::parse(record, number));
+            } else {
+                self.trailer_count = 0;
+                self.control_counts.clear();
+            }
         }
         let defect = quote_defect
             .or_else(|| header.find_defect(record))
@@ -268,6 +278,11 @@ impl TableBuilder<'_> {
             let trailers = rows.split_off(rows.len() - self.trailer_count);
             self.samples.truncate(trailers[0].number.into());
             skipped_row_numbers.extend(trailers.iter().map(|row| u64::from(row.number)));
+            if self.options.table.expected_row_count.is_none() && self.truncation.is_none() {
+                for count in &self.control_counts {
+                    count.check_counts(rows.len(), trailers.len())?;
+                }
+            }
         }
         // If every trade starts with the mark, it may be part of the first cell.
         if let Some(number) = self.first_commented_trade.filter(|_| rows.is_empty()) {

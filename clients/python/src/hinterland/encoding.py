@@ -6,7 +6,7 @@ also validates it.
 
 import re
 from collections.abc import Callable
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 from functools import lru_cache
 from typing import Any, TypeVar
@@ -65,6 +65,9 @@ def count_intervals(time: datetime, interval: timedelta) -> int:
     """Returns the exact number of intervals from the Unix epoch to `time`."""
     if not isinstance(time, datetime) or time.utcoffset() is None:
         raise InvalidValueError(f"{time!r} is not a datetime with a time zone")
+    # In a gap, `fold=1` selects the offset after the change, which is the greater one.
+    if not isinstance(time.tzinfo, timezone) and time.replace(fold=1) - UNIX_EPOCH < time.replace(fold=0) - UNIX_EPOCH:
+        raise InvalidValueError(f"{time.replace(tzinfo=None)} does not exist in {time.tzinfo}, whose clocks skip it")
     count, remainder = divmod(time - UNIX_EPOCH, interval)
     if remainder:
         raise InvalidValueError(f"{time.isoformat()} is not a multiple of {interval}")

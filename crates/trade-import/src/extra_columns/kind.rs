@@ -54,31 +54,42 @@ const LIVE_VALUES: &[&str] = &[
 /// These mark a trade that must not be settled, in a column with any header.
 const VOID_VALUES: &[&str] = &[
     "annulé",
+    "annulée",
+    "annullato",
     "annulled",
+    "anulado",
+    "bust",
     "busted",
     "canc",
     "cancel",
     "canceled",
     "cancellation",
     "cancelled",
+    "canx",
+    "cncl",
     "cxl",
+    "cxld",
     "delete",
     "deleted",
     "deletion",
     "draft",
+    "geannuleerd",
+    "gelöscht",
     "inactive",
     "invalid",
+    "lösch",
     "recalled",
     "rejected",
     "reversal",
     "reversed",
     "storniert",
+    "stornierung",
     "storno",
     "void",
     "voided",
     "withdrawn",
 ];
-/// The words of a flag's header that leave its meaning unchanged.
+/// The words of a flag's header or of a status that leave its meaning unchanged.
 const FLAG_WORDS: &[&str] = &[
     "is",
     "was",
@@ -89,6 +100,9 @@ const FLAG_WORDS: &[&str] = &[
     "record",
     "flag",
     "flg",
+    "kennzeichen",
+    "kz",
+    "order",
     "indicator",
     "ind",
     "y",
@@ -112,15 +126,21 @@ const VOID_PARTICIPLES: &[&str] = &[
 ];
 /// With these words, a header such as `status_date` only describes a status.
 const ATTRIBUTE_WORDS: &[&str] = &["id", "date", "time", "timestamp", "at", "on", "by", "reason"];
+/// With these words, a cell that ends with a participle such as `cancelled` denies it.
+const NEGATIONS: &[&str] = &["not", "no", "non", "never", "t", "nicht", "if", "unless"];
 const TRUE_VALUES: &[&str] = &["1", "true", "t", "yes", "y", "x", "ja", "wahr"];
 const FALSE_VALUES: &[&str] = &["0", "false", "f", "no", "n", "nein", "falsch", "null"];
 /// These show the unit of a term in a column with any header.
 const FOREIGN_UNITS: &[&str] = &["kwh", "gwh", "twh"];
+/// These do so too, in exactly this letter case, because a trader's initials can spell the others.
+const POWER_UNITS: &[&str] = &["MW", "kW"];
 /// These show a currency in a column with any header. Any code does so in a column of currencies.
 const COMMON_CURRENCIES: &[&str] = &[
     "AUD", "BGN", "BRL", "CAD", "CHF", "CNY", "CZK", "DKK", "EUR", "GBP", "HUF", "INR", "JPY",
     "NOK", "NZD", "PLN", "RON", "SEK", "TRY", "USD", "€", "£", "$",
 ];
+/// Those codes that are also words or abbreviations in lower case.
+const WORD_LIKE_CODES: &[&str] = &["AUD", "CAD", "RON", "SEK", "TRY"];
 const DOLLARS: &[&str] = &["AUD", "CAD", "HKD", "NZD", "SGD", "TWD", "USD"];
 /// Codes of three letters for a hundredth of a currency. `GBp` is also one, unlike `GBP`.
 const SUBUNIT_CODES: &[&str] = &["GBX", "USX", "USC", "EUX", "EUC", "ZAC", "CTS", "ORE"];
@@ -176,16 +196,22 @@ impl ColumnKind {
         }
     }
 
-    /// Returns whether a cell with `text` states the currency of its row.
-    pub fn is_currency(self, text: &str) -> bool {
-        let (amount_unit, energy_unit) = text.split_once('/').unwrap_or((text, ""));
+    /// Returns the part of a cell with `text` that states the currency of its row, as `GBP` does in `1,052.50 GBP`.
+    pub fn find_currency_text(self, text: &str) -> Option<&str> {
+        let unit =
+            text.trim_matches(|c: char| c.is_whitespace() || "0123456789.,'+-()".contains(c));
+        let (amount_unit, energy_unit) = unit.split_once('/').unwrap_or((unit, ""));
+        // `EUR-12` and `CAD4711` are ids.
+        let is_id = text.starts_with(char::is_alphabetic)
+            && text != unit
+            && !text.contains([' ', '.', ',']);
         match self {
-            Self::Currency => !text.is_empty(),
-            Self::Unit | Self::Other => {
-                COMMON_CURRENCIES.contains(&text)
+            Self::Currency => Some(text).filter(|text| !text.is_empty()),
+            Self::Unit | Self::Other => Some(unit).filter(|unit| {
+                (COMMON_CURRENCIES.contains(unit) && !is_id)
                     || (is_mwh(energy_unit) && !amount_unit.is_empty())
-            }
-            _ => false,
+            }),
+            _ => None,
         }
     }
 
@@ -207,17 +233,37 @@ impl ColumnKind {
             Self::LiveFlag => is_in(TRUE_VALUES),
             Self::VoidFlag => matches!(text, "" | "-") || is_in(FALSE_VALUES),
             Self::Other => {
-                // A trader's initials can spell the other units of power.
-                let is_unit = text == "MW" || (!text.contains(' ') && ends_with_foreign_unit(text));
+                let is_unit = POWER_UNITS.contains(&text)
+                    || (!text.contains(' ') && ends_with_foreign_unit(text));
                 ensure!(!is_unit, "the unit {text:?} is not MWh");
-                let first_word = text.split(|c: char| !c.is_alphabetic()).next().unwrap_or("");
-                !is_in(VOID_VALUES)
-                    && !VOID_PARTICIPLES.iter().any(|word| word.eq_ignore_ascii_case(first_word))
+                !is_void_phrase(text)
             }
         };
         ensure!(is_live, "{text:?} does not plainly mean a trade that is to be settled");
         Ok(())
     }
+}
+
+/// Matches `Void`, `TradeCancel`, `Cancelled by trader` and `Spot trade cancelled`.
+fn is_void_phrase(text: &str) -> bool {
+    let is_in = |list: &[&str], word: &str| list.iter().any(|item| item.eq_ignore_ascii_case(word));
+    let iter_words = || text.split(|c: char| !c.is_alphabetic());
+    let starts_void = iter_words().next().is_some_and(|word| is_in(VOID_PARTICIPLES, word));
+    let ends_void = iter_words()
+        .rfind(|word| !word.is_empty())
+        .is_some_and(|word| is_in(VOID_PARTICIPLES, word))
+        && !text.ends_with(char::is_numeric);
+    let is_keyword = || {
+        let words = split_words(text);
+        let mut others = words.iter().filter(|word| !is_in(FLAG_WORDS, word));
+        others.next().is_some_and(|word| is_in(VOID_VALUES, word)) && others.next().is_none()
+    };
+    let is_short = text.len() <= MAX_KEYWORD_BYTES
+        && text.contains(char::is_alphabetic)
+        && !text.contains(char::is_numeric);
+    starts_void
+        || ((ends_void || (is_short && is_keyword()))
+            && !iter_words().any(|word| is_in(NEGATIONS, word)))
 }
 
 /// Returns whether `text` is a sequence of `words` without separators.
@@ -233,11 +279,11 @@ fn is_concatenation(text: &str, words: &[&str]) -> bool {
     is_boundary[text.len()]
 }
 
-/// Returns whether `text` is the start of a value that has a meaning in a column with any header.
+/// Returns whether `text` ends within a word that has a meaning in a column with any header.
 pub fn starts_keyword(text: &str) -> bool {
-    let start = text.to_lowercase();
+    let start = text.rsplit(|c: char| !c.is_alphabetic()).next().unwrap_or("").to_lowercase();
     let mut keywords =
-        [VOID_VALUES, COMMON_CURRENCIES, FOREIGN_UNITS, &["MW"]].into_iter().flatten();
+        [VOID_VALUES, COMMON_CURRENCIES, FOREIGN_UNITS, POWER_UNITS].into_iter().flatten();
     !start.is_empty()
         && keywords.any(|word| word.len() > start.len() && word.to_lowercase().starts_with(&start))
 }
@@ -285,6 +331,19 @@ pub fn find_currency(text: &str) -> Option<String> {
 pub fn is_same_currency(first: &str, second: &str) -> bool {
     let is_dollar = |sign, code| sign == "$" && DOLLARS.contains(&code);
     first == second || is_dollar(first, second) || is_dollar(second, first)
+}
+
+/// Returns the symbols and the common codes of currencies in a header, such as `Value (£)` or `amount_gbp`.
+pub fn list_header_currencies(header: &str) -> Vec<&str> {
+    let words = split_words(header);
+    let is_stated = |code: &str| match code.starts_with(char::is_alphabetic) {
+        true => {
+            words.iter().any(|word| word.eq_ignore_ascii_case(code))
+                && (header.contains(code) || !WORD_LIKE_CODES.contains(&code))
+        }
+        false => header.contains(code),
+    };
+    COMMON_CURRENCIES.iter().copied().filter(|code| is_stated(code)).collect()
 }
 
 /// Iterates over the words of a title or a note that state a common currency, alone or per MWh.

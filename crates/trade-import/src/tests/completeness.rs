@@ -157,8 +157,39 @@ fn expected_row_count_counts_repeated_trades_and_no_other_rows() {
 fn refuses_a_last_cell_that_may_be_the_start_of_a_status_under_another_header() {
     let parse_last_cell =
         |cell| parse_in_utc(format!("{HEADER},note\n{ROW},{cell}"), Default::default());
-    for cell in ["CANCELLE", "GB"] {
+    for cell in ["CANCELLE", "GB", "Trade Cance", "1052.50 GB"] {
         assert!(parse_last_cell(cell).unwrap_err().contains(TRUNCATED), "{cell}");
     }
     assert_eq!(parse_last_cell("by phone").unwrap().len(), 1);
+}
+
+#[test]
+fn control_record_that_counts_other_rows_is_refused_unless_the_count_is_confirmed() {
+    let create_file = |record: &str, count: &str| {
+        format!("Title\n{HEADER}\n{ROW}\n{ROW}\n{}\n", record.replace("{}", count))
+    };
+    let records = [
+        "TRL,{}",
+        "TRL,20300131,{},37.5,EXPORT",
+        "99,{}",
+        "TRL 00{}",
+        "Record count: {}",
+        "rows={}",
+        "{} trades",
+    ];
+    for record in records {
+        for count in ["2", "4", "5"] {
+            let result = parse_file(create_file(record, count), &ReadOptions::default());
+            assert_eq!(result.map(|trades| trades.len()), Ok(2), "{record} with {count}");
+        }
+        for count in ["1", "3", "6"] {
+            let text = create_file(record, count);
+            assert_refused(&text, &format!("row 5 is a control record with the count {count},"));
+            let table = TableOptions { expected_row_count: Some(2), ..Default::default() };
+            assert_eq!(parse_in_utc(text, table).map(|trades| trades.len()), Ok(2));
+        }
+    }
+    for note in ["Page {}", "{} trades await approval", "EOF,20300131", "End of day {}"] {
+        assert!(parse_file(create_file(note, "7"), &ReadOptions::default()).is_ok(), "{note}");
+    }
 }

@@ -58,6 +58,14 @@ fn refuses_a_value_that_changes_the_meaning_of_its_row_unless_the_column_is_igno
         ("TRADECCY", "tradeccy", "EUR", "ISK"),
         ("deletion_flag", "deletion_flag", "", "X"),
         ("type", "type", "Spot", "Cancelled by trader"),
+        ("ExecType", "exectype", "Trade", "Trade Cancel"),
+        ("ExecType", "exectype", "Trade", "TradeCancel"),
+        ("Trade Type", "trade_type", "Trade not cancelled", "Trade Cancelled"),
+        ("note", "note", "replaces cancelled T-7", "Spot trade was cancelled."),
+        ("Lifecycle", "lifecycle", "NEWT", "CNCL"),
+        ("Stornokennzeichen", "stornokennzeichen", "", "X"),
+        ("Trading Unit", "trading_unit", "Power", "kW"),
+        ("Total", "total", "1052.50 EUR", "£1052.50"),
         ("remark", "remark", "not cancelled", "Void"),
         ("\"\",trader", "9", "", "storniert"),
     ] {
@@ -86,6 +94,8 @@ fn names_ordinary_columns_and_needs_no_option_for_them() {
         ("transaction", ["A", "B"]),
         ("side", ["BUY", "SELL"]),
         ("approved_by", ["Anna", ""]),
+        ("try_count", ["1", "2"]),
+        ("book", ["CAD-12", "NOK4711"]),
     ] {
         let expected = format!("these columns are ignored, and not sent: {header}");
         assert_eq!(list_notices(&create_column(header, &values)), [expected]);
@@ -139,6 +149,12 @@ fn compares_the_currency_of_titles_notes_and_dollar_signs_with_the_ledger() {
         (format!("All prices in £/MWh\n{HEADER}\n{ROW}\n"), "GBP", "EUR"),
         (format!("{HEADER}\n{ROW}\n# Prices in NOK.\n"), "NOK", "EUR"),
         (format!("{HEADER} ($)\n{ROW}\n"), "CAD", "RSD"),
+        (create_column("Value (£)", &["1052.50"]), "GBP", "EUR"),
+        (create_column("Amount (GBP)", &["1052.50"]), "GBP", "EUR"),
+        (create_column("amount_gbp", &["1052.50"]), "GBP", "EUR"),
+        (create_column("TotalSEK", &["1052.50"]), "SEK", "EUR"),
+        (create_column("Total", &["1052.50 GBP"]), "GBP", "EUR"),
+        (create_column("Total", &["GBP -1052.50"]), "GBP", "EUR"),
         (in_dollars("USD"), "USD", "AUD"),
         (in_dollars("AUD"), "AUD", "USD"),
     ] {
