@@ -13,6 +13,9 @@ With --generate-test-keys it needs only the hosts.
 
   public_key_directory = "public-keys"   # validator-0.public.json and so on
 
+  [installation]
+  watermark_root = "/mnt/watermarks"     # on a volume that no disk image or backup includes
+
   [genesis]                              # as in `hinterland genesis --help`, without nodes
   zones = ["north", "south"]
 

@@ -186,7 +186,9 @@ fn concurrent_bench_shards_check_every_balance_and_merge() {
 
 /// Writes an inventory of four hosts in two regions, with the keys that their owners would share.
 fn write_consortium_inventory(workspace: &Workspace) -> String {
-    let mut inventory = String::from("public_key_directory = 'k'\n[genesis]\nzones = ['north']\n");
+    let mut inventory = String::from(
+        "public_key_directory = 'k'\n[installation]\nwatermark_root = '/mnt/w'\n[genesis]\nzones = ['north']\n",
+    );
     for name in ["x", "y"] {
         workspace.run_command(&format!("keygen --role participant --output k/{name}"), 0);
         inventory += &format!(
@@ -223,12 +225,14 @@ fn deploy_needs_only_public_keys_and_warns_of_single_points_of_failure() {
     );
     assert!(workspace.list_files("out/hosts/h3/keys").is_empty());
     assert_eq!(workspace.list_files("out/hosts/h3/config").len(), 3);
+    let config = fs::read_to_string(workspace.resolve_path("out/hosts/h3/config/validator-3.toml"));
+    assert!(config.unwrap().contains("epoch_floor_file = \"/mnt/w/validator-3."));
     let target =
         fs::read_to_string(workspace.resolve_path("out/hosts/h3/systemd/hinterland.target"));
     assert!(target.unwrap().contains("Wants=hinterland@validator-3.service\n"));
     let service =
         fs::read_to_string(workspace.resolve_path("out/hosts/h3/systemd/hinterland@.service"));
-    let writable_paths = "ReadWritePaths=/var/lib/hinterland /etc/hinterland/keys\n";
+    let writable_paths = "ReadWritePaths=/var/lib/hinterland /mnt/w /etc/hinterland/keys\n";
     assert!(service.unwrap().contains(writable_paths), "a node cannot erase retired keys");
     assert_eq!(
         workspace.read_json("out/genesis.json")["validators"][3]["api_url"],
@@ -248,7 +252,9 @@ fn deploy_refuses_an_invalid_inventory_and_leaves_no_output() {
         (inventory.replace("'h1'", "'h0'"), "appears twice"),
         (inventory.clone() + "first_port = 65533\n", "too few ports"),
         (inventory.clone() + "archives = 1\n", "archive-0.public.json"),
-        (inventory.clone() + "[installation]\ndata_root = '/a b'\n", "data_root"),
+        (inventory.replace("[installation]", "[installation]\ndata_root = '/a b'"), "data_root"),
+        (inventory.replace("watermark_root = '/mnt/w'", ""), "lacks installation.watermark_root"),
+        (inventory.replace("/mnt/w", "/var/lib/hinterland/w"), "must be outside data_root"),
     ] {
         workspace.write_file("invalid.toml", &text);
         let output = workspace.run_command("deploy --inventory invalid.toml --output out", 1);

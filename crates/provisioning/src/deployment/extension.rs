@@ -13,8 +13,8 @@ use hinterland_types::{
 
 use super::inventory::{HostEntry, Inventory, Placement, place_nodes};
 use super::{
-    Deployment, KeySource, collect_regions, failure_domains, get_host_layout, prepare_hosts,
-    write_hosts,
+    Deployment, KeySource, check_watermark_root, collect_regions, failure_domains, get_host_layout,
+    prepare_hosts, write_hosts,
 };
 use crate::credit_limits::{create_proposal, get_proposal_expiry};
 use crate::files::{
@@ -65,6 +65,7 @@ pub(super) fn extend_deployment(
     let regions = collect_regions(&placements);
     let expired_change = epoch.and_then(|epoch| read_expired_change(output, epoch));
     let write_additions = || {
+        check_watermark_root(&inventory.installation, key_source, &new)?;
         let key_directory = inventory.public_key_directory.as_deref();
         let entries = prepare_hosts(output, key_directory, key_source, &new)?;
         let change = create_change(&chain, base_directory, &new, entries)?;

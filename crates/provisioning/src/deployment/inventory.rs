@@ -31,6 +31,8 @@ pub(super) struct Installation {
     pub executable: String,
     pub host_directory: String,
     pub data_root: String,
+    /// Holds the watermarks, on a volume that no image or backup of the host includes.
+    pub watermark_root: Option<String>,
     pub user: String,
 }
 
@@ -40,6 +42,7 @@ impl Default for Installation {
             executable: "/usr/local/bin/hinterland".into(),
             host_directory: "/etc/hinterland".into(),
             data_root: "/var/lib/hinterland".into(),
+            watermark_root: None,
             user: "hinterland".into(),
         }
     }
@@ -97,15 +100,24 @@ impl Inventory {
 
     /// Names and paths go into file names and unit files, so they must need no quoting.
     fn validate(&self) -> Result<()> {
-        let Installation { executable, host_directory, data_root, user } = &self.installation;
+        let Installation { executable, host_directory, data_root, watermark_root, user } =
+            &self.installation;
         let paths = [
             ("executable", executable),
             ("host_directory", host_directory),
             ("data_root", data_root),
         ];
-        for (field, path) in paths {
+        for (field, path) in
+            paths.into_iter().chain(watermark_root.iter().map(|root| ("watermark_root", root)))
+        {
             let is_valid = path.strip_prefix('/').is_some_and(|p| p.split('/').all(is_plain_name));
             ensure!(is_valid, "{field} {path:?} must be an absolute path of {PLAIN_CHARACTERS}");
+        }
+        for (field, path) in paths {
+            ensure!(
+                watermark_root.as_ref().is_none_or(|root| !Path::new(root).starts_with(path)),
+                "watermark_root must be outside {field} {path}, or a backup would include the watermarks"
+            );
         }
         ensure!(is_plain_name(user), "user {user:?} must consist of {PLAIN_CHARACTERS}");
         let mut names = HashSet::new();

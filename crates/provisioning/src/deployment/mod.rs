@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_node::{ApiTlsConfig, HistoryConfig, NodeConfig};
-use hinterland_types::{Chain, Epoch, Regions};
+use hinterland_types::{Chain, Epoch, Regions, Role};
 use rayon::prelude::*;
 
 use self::certificates::TestAuthority;
@@ -95,6 +95,7 @@ fn write_deployment(
         let credit_limit = get_default_credit_limit();
         manifest.generate_members(output, participant_count, credit_limit)?;
     }
+    check_watermark_root(&installation, key_source, &placements)?;
     let entries = prepare_hosts(output, public_key_directory.as_deref(), key_source, &placements)?;
     for (placement, entry) in placements.iter().zip(entries) {
         manifest.add_node(placement.node.role, entry);
@@ -108,6 +109,23 @@ fn write_deployment(
     create_json(&output.genesis_file(), chain.genesis(), PUBLIC_MODE)?;
     write_hosts(output, &chain, &installation, &collect_regions(&placements), &placements)?;
     Ok(Deployment { warnings: failure_domains::list_warnings(&placements), instruction, chain })
+}
+
+/// A watermark beside the keys is in every image of the machine, and so hides a start from that image.
+fn check_watermark_root(
+    installation: &Installation,
+    key_source: KeySource,
+    placements: &[Placement],
+) -> Result<()> {
+    let has_validator = placements.iter().any(|placement| placement.node.role == Role::Validator);
+    ensure!(
+        installation.watermark_root.is_some()
+            || key_source != KeySource::Inventory
+            || !has_validator,
+        "the inventory lacks installation.watermark_root; name a directory on a volume that no disk \
+         image or backup includes, or validators that start from images can fork the chain"
+    );
+    Ok(())
 }
 
 fn collect_regions(placements: &[Placement]) -> Regions {
@@ -192,7 +210,8 @@ fn write_host(
             genesis_file: relative.genesis_file(),
             chain_id: chain.id(),
             key_file: relative.get_key_files(node).secret_file,
-            epoch_floor_file: None,
+            epoch_floor_file: (installation.watermark_root.as_ref())
+                .map(|root| format!("{root}/{node}.{:.16}.epochs", chain.id().to_string()).into()),
             release_directory: None,
             trust_file: None,
             min_network_delay_ms: None,

@@ -11,14 +11,15 @@ use crate::files::{PUBLIC_MODE, create_file};
 /// Writes the template `hinterland@.service`, and `hinterland.target`, which starts `nodes`. The keys
 /// are writable because a node erases those that an epoch retires.
 pub(super) fn write_units(directory: &Path, paths: &Installation, nodes: &[NodeId]) -> Result<()> {
-    let Installation { executable, host_directory, data_root, user } = paths;
+    let Installation { executable, host_directory, data_root, watermark_root, user } = paths;
+    let volumes = Vec::from_iter([data_root].into_iter().chain(watermark_root).cloned()).join(" ");
     let service = format!(
         "[Unit]
 Description=Hinterland node %i
 PartOf=hinterland.target
 Wants=network-online.target
 After=network-online.target time-sync.target
-RequiresMountsFor={data_root}
+RequiresMountsFor={volumes}
 StartLimitIntervalSec=0
 
 [Service]
@@ -35,7 +36,7 @@ PrivateDevices=true
 PrivateTmp=true
 ProtectHome=read-only
 ProtectSystem=strict
-ReadWritePaths={data_root} {host_directory}/keys
+ReadWritePaths={volumes} {host_directory}/keys
 "
     );
     let dependencies: String =
