@@ -37,6 +37,9 @@ pub struct Config {
     /// Models only the readiness signatures and the activation of a pending change.
     #[arg(long = "readiness", conflicts_with_all = ["has_epochs", "max_restores"])]
     pub has_readiness: bool,
+    /// Models only the syncs of the log and the watermark, for one validator with one vote per round.
+    #[arg(long = "watermark", conflicts_with_all = ["has_epochs", "has_readiness", "max_restores"])]
+    pub has_watermark: bool,
     /// How many restore plans may exist. It selects the model of restores, in which each loss rolls back a quorum.
     #[arg(long, default_value_t = 0, conflicts_with = "has_epochs")]
     pub max_restores: u8,
@@ -77,6 +80,14 @@ pub enum Mutation {
     ActivateOnCertificate,
     /// Epochs: a validator that loses its data forgets that its epoch has ended.
     SkipEpochWatermark,
+    /// Watermark: a vote leaves before the watermark is synced, or although that has failed.
+    SkipWatermarkSync,
+    /// Watermark: a start ignores a record that only the watermark holds.
+    SkipRecordAdoption,
+    /// Watermark: it states that the log holds a vote whose sync is still running.
+    MarkUnsyncedVote,
+    /// Watermark: a vote overwrites the slot of the previous one.
+    OverwriteNewestSlot,
     /// Readiness: a validator signs without the keys or the binary of the change.
     SignUnprepared,
     /// Readiness: a signature counts for ever.

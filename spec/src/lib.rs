@@ -9,6 +9,7 @@ mod rules;
 mod search;
 mod state;
 mod steps;
+mod watermark;
 
 pub use config::{Config, Mutation};
 pub use search::{Counterexample, Verdict, check_model};

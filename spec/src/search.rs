@@ -12,6 +12,7 @@ use crate::epochs::EpochState;
 use crate::readiness::ReadinessState;
 use crate::restores::RestoreState;
 use crate::state::State;
+use crate::watermark::WatermarkState;
 use crate::{Config, Violation};
 
 /// 128 bits of a state's BLAKE3 hash. Among 10¹⁰ states a collision has a probability below 10⁻¹⁸.
@@ -68,6 +69,8 @@ pub fn check_model(config: &Config) -> Verdict {
         search_states::<RestoreState>(config)
     } else if config.has_readiness {
         search_states::<ReadinessState>(config)
+    } else if config.has_watermark {
+        search_states::<WatermarkState>(config)
     } else if config.has_epochs {
         search_states::<EpochState>(config)
     } else {

@@ -167,6 +167,10 @@ pub enum Violation {
         "a change activates although its added validator or a quorum has not just been prepared"
     )]
     UnreadyActivation,
+    #[display("a validator that has forgotten a sent vote does not count as rolled back")]
+    ForgottenVote,
+    #[display("a power loss counts as a rollback")]
+    FalseRollback,
 }
 
 #[derive(Debug, Clone, BorshSerialize)]

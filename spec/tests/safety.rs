@@ -194,3 +194,17 @@ fn abandoned_block_verifies_if_an_epoch_number_repeats_or_ancestors_are_unlisted
         assert!(matches!(find_violation(bounds, mutation), Violation::AbandonedBlock { .. }));
     }
 }
+
+#[test]
+fn watermark_shows_every_forgotten_vote_and_no_power_loss() {
+    assert_safe("--watermark --rounds 8");
+    for (mutation, expected) in [
+        ("skip-watermark-sync", Violation::ForgottenVote),
+        ("skip-record-adoption", Violation::ForgottenVote),
+        ("mark-unsynced-vote", Violation::FalseRollback),
+        ("overwrite-newest-slot", Violation::FalseRollback),
+    ] {
+        let verdict = run_checker(&format!("--watermark --mutation {mutation}"));
+        assert_eq!(verdict.counterexample.map(|example| example.violation), Some(expected));
+    }
+}

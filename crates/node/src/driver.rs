@@ -120,9 +120,6 @@ impl Driver {
         if let Event::ChangePending(pending) = &event {
             self.dispatcher.epochs.network.set_pending_change(pending.clone());
         }
-        if let Event::Persisted { sequence } = event {
-            self.dispatcher.epochs.current.watermark.record_persisted(sequence);
-        }
         let is_vote = matches!(event, Event::MessageReceived { message: Message::Vote(_), .. });
         let output = self.protocol.handle_event(now, event);
         let has_sent = output.actions.iter().any(|action| matches!(action, Action::Send { .. }));
@@ -175,7 +172,6 @@ impl Dispatcher {
             Action::VerifyBatches(task) => drop(self.verifications.send(task)),
             Action::Import(task) => self.push_job(Job::Import(task)),
             Action::Persist { sequence, blocks, record } => {
-                self.epochs.current.watermark.record_persisting(sequence, &record);
                 self.writes.push_write(Write::Persist { sequence, blocks, record: record.into() });
             }
             Action::StoreBlock(block) => self.writes.push_write(Write::Block(block)),

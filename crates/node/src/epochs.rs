@@ -97,7 +97,6 @@ impl EpochFollower {
             Some(_) => SigningState::KeysMissing,
             None if watermark.has_failed() => SigningState::WriteFailed,
             None if watermark.is_rolled_back() && !has_recovered => SigningState::AwaitingRecovery,
-            None if watermark.is_outdated() => SigningState::EnabledWithOutdatedWatermark,
             None => SigningState::Enabled,
         }
     }

@@ -64,6 +64,11 @@ pub enum NodeError {
     )]
     Fork { height: Height },
     #[error(
+        "epoch_floor_file {path} belongs to {owner}; give each node its own path, or delete \
+         {owner_path} and that file if the other node no longer exists"
+    )]
+    SharedWatermark { path: PathBuf, owner: String, owner_path: PathBuf },
+    #[error(
         "the epoch proofs in {path} are invalid, or contradict those of the node's other files: {cause}"
     )]
     EpochProofs { path: PathBuf, cause: Box<ProofError> },

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use hinterland_storage::Store;
 use hinterland_types::{Chain, Role, SafetyRecord};
 
-use crate::watermark::remove_obsolete_watermark;
+use crate::watermark::{claim_watermark, remove_obsolete_watermark};
 use crate::{NodeConfig, NodeError};
 
 /// Validates the genesis file in full and calls [`init_node_with_chain`].
@@ -29,6 +29,7 @@ pub fn init_node_with_chain(config: &NodeConfig, chain: &Chain) -> Result<(), No
         }
         _ => {}
     }
+    claim_watermark(config)?;
     remove_obsolete_watermark(config, chain, &keys)?;
     let (mut store, _) = Store::open(&data_directory, chain.id(), config.node)?;
     if config.node.role == Role::Validator {

@@ -13,7 +13,7 @@
 //! | `scrub` | On an archive, searching the log for damage |
 //! | `block-upload`, `state-upload`, `object-scrub` | On an archive, writing and checking its objects |
 //! | `objects` | The requests to the object store |
-//! | `watermark` | On a validator, the periodic writes of the watermark |
+//! | `watermark` | On a validator, one write of the watermark beside the sync of a vote |
 //! | `api` | HTTP |
 //! | `log` | Writing to standard error |
 //!

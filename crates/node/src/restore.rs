@@ -18,6 +18,7 @@ use crate::execution::StopSignal;
 use crate::history::DiskHistory;
 use crate::releases::check_data_release;
 use crate::stopped_node::remove_report_nonce;
+use crate::watermark::{claim_watermark, find_unlogged_record};
 use crate::{NodeConfig, NodeError};
 
 const EPOCH_QUERY_INTERVAL: Duration = Duration::from_millis(100);
@@ -82,14 +83,20 @@ impl OpenedStore {
         chain: &Arc<Chain>,
         objects: Option<ObjectHistory>,
     ) -> Result<Self, NodeError> {
+        claim_watermark(config)?;
         objects.iter().try_for_each(|objects| import_checkpoint(config, objects, chain))?;
         let checkpoint_epoch = config.get_state_directory().inspect_checkpoints(chain)?;
-        let (mut store, contents) = Store::open_with_objects(
+        let (mut store, mut contents) = Store::open_with_objects(
             &config.data_directory,
             chain.id(),
             config.node,
             objects.map(Arc::new),
         )?;
+        if let Some(record) = find_unlogged_record(config, contents.safety_record.as_ref())? {
+            store.append_safety_record(&record)?;
+            store.sync()?;
+            contents.safety_record = Some(record);
+        }
         store.create_reader().compare_with_objects()?;
         store.set_segment_length(config.history.segment_bytes);
         let block_epoch = checkpoint_epoch.max(read_last_epoch(&store.create_reader())?);

@@ -9,9 +9,7 @@ pub(crate) enum SigningState {
     /// The validator may have forgotten votes. It signs no status until other validators have sent theirs,
     /// so that rolled-back validators cannot recover from each other.
     AwaitingRecovery,
-    /// The validator signs, but cannot record its votes in the watermark.
-    EnabledWithOutdatedWatermark,
-    /// The watermark lacks the epoch, or a validator has none of its own, so a rollback would not show.
+    /// The latest write of the watermark has failed, so a rollback would not show.
     WriteFailed,
     /// No key file holds the keys that the epoch lists.
     KeysMissing,
@@ -21,7 +19,7 @@ impl SigningState {
     /// Returns why the node has no usable keys, unless it has them or only awaits its recovery.
     pub fn describe_missing_keys(self) -> Option<&'static str> {
         match self {
-            Self::Enabled | Self::EnabledWithOutdatedWatermark | Self::AwaitingRecovery => None,
+            Self::Enabled | Self::AwaitingRecovery => None,
             Self::WriteFailed => Some("it uses none until it can write epoch_floor_file"),
             Self::KeysMissing => Some("no key file holds them"),
         }

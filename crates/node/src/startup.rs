@@ -26,6 +26,7 @@ use crate::restore::{Restored, restore_ledger};
 use crate::runtimes::Runtimes;
 use crate::storage::WriteQueue;
 use crate::subsystems::{Subsystems, spawn_thread};
+use crate::watermark::EpochWatermark;
 use crate::{NodeConfig, NodeError, ProtocolFactory};
 
 /// What exists before the ledger is restored.
@@ -58,7 +59,12 @@ impl<'a> Startup<'a> {
         let (inbox, mut inputs) = Inbox::new();
         let (writes, write_receiver) = WriteQueue::new(self.metrics.clone());
         let mut subsystems = Subsystems::new(scope, &self, inbox.clone(), writes.clone());
-        let watermark = subsystems.start_watermark(contents.safety_record.as_ref())?;
+        let watermark = EpochWatermark::open(
+            self.config,
+            &self.chain,
+            contents.safety_record.as_ref(),
+            inbox.clone(),
+        )?;
         let (monitor, peer_events) = tokio::sync::mpsc::unbounded_channel();
         let (admission, references) = (FrameAdmission::default(), ReceivedReferences::default());
         let handler = PeerHandler {
@@ -81,7 +87,13 @@ impl<'a> Startup<'a> {
         subsystems.start_release_switch(&epochs);
         restore_pruned_height(&mut store, &config.history.get_retention(), chain)?;
         subsystems.start_log_readers(&store)?;
-        let history = subsystems.start_storage(store, checkpoints, &view, write_receiver)?;
+        let history = subsystems.start_storage(
+            store,
+            watermark.clone(),
+            checkpoints,
+            &view,
+            write_receiver,
+        )?;
         let directory = view.directory().clone();
         // A view keeps the state of its block in memory.
         drop(view);

@@ -98,7 +98,7 @@ impl StoppedNode {
             &contents.unfinalized_blocks,
             contents.safety_record.as_ref(),
         );
-        let watermark_epoch = self.watermark.last_vote.map(|vote| vote.epoch);
+        let watermark_epoch = self.watermark.get_latest_vote().map(|vote| vote.epoch);
         report.signing_epoch = report.signing_epoch.max(watermark_epoch.unwrap_or_default());
         if let Some(last) = finalized {
             let log = store.create_reader();
@@ -126,7 +126,7 @@ impl StoppedNode {
 
     /// Returns the height of the last vote that the watermark records.
     pub fn find_last_voted_height(&self) -> Option<Height> {
-        self.watermark.last_vote.map(|vote| vote.height)
+        self.watermark.get_latest_vote().map(|vote| vote.height)
     }
 
     /// Returns the proof of the last final block, or `None` at genesis.
@@ -176,7 +176,7 @@ impl StoppedNode {
             let mut mark = VoteMark::from_record(&record);
             // A later plan still has to say how far the abandoned votes reach.
             mark.height = mark.height.max(self.find_last_voted_height().unwrap_or_default());
-            self.watermark = Watermark { proofs, last_vote: Some(mark) };
+            self.watermark = Watermark { proofs, last_vote: Some(mark), latest_record: None };
             self.watermark.store(&self.config.get_watermark_path())?;
             WatermarkMarker::store(&self.config.data_directory)?;
             self.restored.store.append_safety_record(&record)?;

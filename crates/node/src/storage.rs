@@ -13,6 +13,7 @@ use hinterland_storage::{CheckpointWriter, Eviction, StorageError, Store};
 use hinterland_types::{Block, Draft, Evidence, Height, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::NodeError;
 use crate::checkpoints::CheckpointJob;
 use crate::epoch_files::EpochWrite;
 use crate::health::LocalHealth;
@@ -20,6 +21,7 @@ use crate::history_thread::{FinalState, HistoryInput, HistoryQueue};
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::timing::read_unix_us;
+use crate::watermark::EpochWatermark;
 
 /// Bounds the time for which one [`Write::Prune`] can delay a vote.
 const MAX_SEGMENTS_PER_PRUNE: usize = 4;
@@ -73,6 +75,7 @@ impl WriteQueue {
 
 pub(crate) struct StorageThread {
     pub store: Store,
+    pub watermark: Arc<EpochWatermark>,
     pub api: Api,
     pub checkpoint_jobs: SyncSender<CheckpointJob>,
     pub history: HistoryQueue,
@@ -91,16 +94,24 @@ impl StorageThread {
                 return self.inbox.push_failure(error);
             }
         }
+        self.watermark.close_file();
     }
 
-    fn commit_group(&mut self, group: Vec<Write>) -> Result<(), StorageError> {
+    fn commit_group(&mut self, group: Vec<Write>) -> Result<(), NodeError> {
         self.metrics.storage_queue_length.dec_by(group.len() as u64);
         group.iter().try_for_each(|write| self.append_write(write))?;
         if group.iter().all(|write| matches!(write, Write::Descendant(_) | Write::Draft(_))) {
             return Ok(());
         }
         let start = Instant::now();
-        self.store.sync()?;
+        let record = group.iter().rev().find_map(|write| match write {
+            Write::Persist { record, .. } => Some(record),
+            _ => None,
+        });
+        match record {
+            Some(record) => self.watermark.store_record(record, || self.store.sync())?,
+            None => self.store.sync()?,
+        }
         self.metrics.fsync_seconds.observe(start.elapsed().as_secs_f64());
 
         // A vote waits for `Persisted`, so it precedes the publications.

@@ -15,7 +15,7 @@ use hinterland_network::{Network, PeerScope};
 use hinterland_storage::{
     BlockUploader, CheckpointUploader, CheckpointWriter, ObjectScrubber, Scrubber, Store,
 };
-use hinterland_types::{Height, Role, SafetyRecord};
+use hinterland_types::{Height, Role};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -68,19 +68,6 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         let (guard, stop) = StopSignal::new();
         self.stop_guards.push(Box::new(guard));
         stop
-    }
-
-    pub fn start_watermark(
-        &mut self,
-        record: Option<&SafetyRecord>,
-    ) -> Result<Arc<EpochWatermark>, NodeError> {
-        let Startup { config, chain, .. } = self.node;
-        let (watermark, writer) = EpochWatermark::open(config, chain, record, self.inbox.clone())?;
-        if config.node.role == Role::Validator {
-            self.stop_guards.push(Box::new(writer.create_stop_guard()));
-            spawn_thread(self.scope, "watermark", move || writer.run_writes())?;
-        }
-        Ok(watermark)
     }
 
     /// Erases retired keys, and starts the polling for later epochs.
@@ -215,6 +202,7 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
     pub fn start_storage(
         &mut self,
         store: Store,
+        watermark: Arc<EpochWatermark>,
         writer: CheckpointWriter,
         view: &LedgerView,
         write_receiver: Receiver<Write>,
@@ -249,6 +237,7 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         spawn_thread(self.scope, "checkpoint", move || checkpointing.run_jobs(job_receiver))?;
         let storage = StorageThread {
             store,
+            watermark,
             api: api.clone(),
             checkpoint_jobs,
             history: history.clone(),

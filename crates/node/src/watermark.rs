@@ -4,23 +4,42 @@
 //! starts in no epoch before that of its watermark. A validator whose safety record is behind the
 //! watermark, or whose watermark is a copy or lost, is rolled back.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hinterland_consensus::Event;
-use hinterland_storage::{StorageError, VoteMark, Watermark, WatermarkMarker, WatermarkOrigin};
-use hinterland_types::{Chain, Epoch, NodeKeys, Role, SafetyRecord, View};
+use hinterland_storage::{
+    StorageError, VoteMark, Watermark, WatermarkMarker, WatermarkOrigin, WatermarkSlots,
+};
+use hinterland_types::{Chain, NodeKeys, Role, SafetyRecord, View};
 
 use crate::inbox::Inbox;
 use crate::known_epochs::load_known_epochs;
 use crate::signing_state::describe_rollback;
 use crate::{NodeConfig, NodeError};
 
-/// A rollback of the data directory by less than this may look like a power loss.
-const WRITE_INTERVAL: Duration = Duration::from_secs(10);
+/// A vote replaces a file of this age. A backup that is copied over the file keeps the file's birth
+/// time, so it shows as a copy only if the file has been replaced since that backup.
+const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Fails if another node uses the same file. Each would erase the votes of the other.
+pub(crate) fn claim_watermark(config: &NodeConfig) -> Result<(), NodeError> {
+    let path = config.get_watermark_path();
+    // The default path belongs to the keys.
+    if config.epoch_floor_file.is_none() && !path.is_symlink() {
+        return Ok(());
+    }
+    let expected = format!("{} of chain {}", config.node, config.chain_id);
+    match Watermark::claim_file(&path, &expected) {
+        Ok((owner_path, owner)) if owner != expected => {
+            Err(NodeError::SharedWatermark { path, owner, owner_path })
+        }
+        // The directory is unwritable, which the first write of the watermark reports.
+        _ => Ok(()),
+    }
+}
 
 /// Removes a watermark whose votes are those of earlier keys, because none of its epochs lists `keys`.
 pub(crate) fn remove_obsolete_watermark(
@@ -33,7 +52,8 @@ pub(crate) fn remove_obsolete_watermark(
     let lists_key = |chain: Chain| {
         chain.get_node(config.node).is_some_and(|node| node.keys.voting_key == voting_key)
     };
-    if Watermark::load(&path)?.0.last_vote.is_some()
+    let (watermark, _) = Watermark::load(&path)?;
+    if (watermark.last_vote.is_some() || watermark.latest_record.is_some())
         && !load_known_epochs(config, chain)?.iter_epochs().any(lists_key)
     {
         Watermark::remove(&path)?;
@@ -64,46 +84,43 @@ fn find_rollback_cause(
     })
 }
 
+/// Returns the safety record of the watermark if the log lacks only that one. Either a power loss
+/// has interrupted the vote, or the vote has left and the log was rolled back by exactly that vote.
+pub(crate) fn find_unlogged_record(
+    config: &NodeConfig,
+    logged_record: Option<&SafetyRecord>,
+) -> Result<Option<SafetyRecord>, StorageError> {
+    let (watermark, origin) = Watermark::load(&config.get_watermark_path())?;
+    let marker = WatermarkMarker::load(&config.data_directory)?;
+    let is_intact = find_rollback_cause(&watermark, origin, marker, logged_record).is_none();
+    let get_rank = |record: &SafetyRecord| {
+        let (vote, lock) = (record.last_vote, record.locked_qc.data);
+        (record.get_epoch(), vote.map(|vote| (vote.epoch, vote.view)), lock.view)
+    };
+    let is_ahead = |record: &SafetyRecord| Some(get_rank(record)) > logged_record.map(get_rank);
+    Ok(watermark.latest_record.filter(|record| is_intact && is_ahead(record)))
+}
+
 pub(crate) struct EpochWatermark {
     path: PathBuf,
     data_directory: PathBuf,
-    is_validator: bool,
     inbox: Inbox,
-    requests: Sender<Request>,
-    /// Held during a write, so the protocol thread never locks it. It is locked before `state`.
+    /// The file stays as it is until a recovered lock is durable, so that a restart finds the same rollback.
+    is_rolled_back: AtomicBool,
+    /// Whether the latest write has failed, which withholds the keys.
+    has_failed: AtomicBool,
+    /// Held during a write, so the protocol thread never locks it.
     file: Mutex<FileState>,
-    state: Mutex<State>,
 }
 
 struct FileState {
-    /// `None` until the file is a watermark that this node has written.
-    content: Option<Watermark>,
-    /// The latest epoch that the file is known to hold.
-    epoch: Epoch,
-    has_marker: bool,
-}
-
-struct State {
     /// What the next write stores.
     content: Watermark,
-    epoch: Epoch,
-    /// Whether the latest write has failed.
-    is_outdated: bool,
-    /// Whether that failure withholds the keys.
-    has_failed: bool,
-    /// The file stays as it is until a recovered lock is durable, so that a restart finds the same rollback.
-    is_rolled_back: bool,
-    /// The safety records that are being stored, by the sequence number of their `Action::Persist`.
-    pending_votes: BTreeMap<u64, VoteMark>,
-    /// The vote with which the node started.
-    initial_vote: Option<VoteMark>,
-    /// The epoch of the latest vote that was written without waiting for [`WRITE_INTERVAL`].
-    first_vote_epoch: Option<Epoch>,
-}
-
-enum Request {
-    Write,
-    Stop,
+    /// Whether the file is known to cover `content`.
+    is_current: bool,
+    has_marker: bool,
+    /// The slots of the file and the time of its creation, if this run has created it.
+    slots: Option<(WatermarkSlots, Instant)>,
 }
 
 impl EpochWatermark {
@@ -113,7 +130,7 @@ impl EpochWatermark {
         chain: &Chain,
         record: Option<&SafetyRecord>,
         inbox: Inbox,
-    ) -> Result<(Arc<Self>, PeriodicWriter), StorageError> {
+    ) -> Result<Arc<Self>, StorageError> {
         let path = config.get_watermark_path();
         let is_validator = config.node.role == Role::Validator;
         let (content, origin) = Watermark::load(&path)?;
@@ -124,32 +141,27 @@ impl EpochWatermark {
             tracing::error!(epoch_floor_file = %path.display(), "{cause}; {remedy}");
         }
         let is_durable = origin != WatermarkOrigin::Missing && Watermark::sync(&path).is_ok();
-        let is_current = is_durable && content.proofs == chain.list_epoch_proofs(chain.epoch());
-        let file = FileState {
-            content: (is_durable && origin == WatermarkOrigin::Original).then(|| content.clone()),
-            epoch: if is_current { chain.epoch() } else { Epoch(0) },
-            has_marker: marker == WatermarkMarker::Watermark,
+        // Other nodes record only their epoch, and the genesis file gives the first.
+        let is_current = match is_validator {
+            true => is_durable && origin == WatermarkOrigin::Original,
+            false => is_durable || content.proofs.is_empty(),
         };
-        let state = State {
-            content,
-            epoch: chain.epoch(),
-            is_outdated: false,
-            has_failed: false,
-            is_rolled_back: cause.is_some(),
-            pending_votes: BTreeMap::new(),
-            initial_vote: record.map(VoteMark::from_record),
-            first_vote_epoch: None,
-        };
-        let (requests, receiver) = mpsc::channel();
-        let watermark = Arc::new(Self {
+        let has_marker = marker == WatermarkMarker::Watermark;
+        let mut file = FileState { content, is_current, has_marker, slots: None };
+        if let Some(record) = record.filter(|_| cause.is_none()) {
+            file.record_durable_vote(record);
+        }
+        let watermark = Self {
             path,
             data_directory: config.data_directory.clone(),
-            is_validator,
             inbox,
-            requests,
+            is_rolled_back: cause.is_some().into(),
+            has_failed: false.into(),
             file: file.into(),
-            state: state.into(),
-        });
+        };
+        if origin != WatermarkOrigin::Original && is_current {
+            let _ = watermark.replace_file(&mut watermark.lock_file());
+        }
         watermark.store_epoch(chain);
         if is_validator && Watermark::lacks_birth_time(&watermark.path) {
             tracing::warn!(
@@ -157,21 +169,16 @@ impl EpochWatermark {
                 "the file system has no birth times, so a restored copy of epoch_floor_file does not show"
             );
         }
-        Ok((watermark.clone(), PeriodicWriter { watermark, requests: receiver }))
+        Ok(Arc::new(watermark))
     }
 
     pub fn is_rolled_back(&self) -> bool {
-        self.lock_state().is_rolled_back
+        self.is_rolled_back.load(Ordering::SeqCst)
     }
 
     /// Returns whether the node withholds its keys, because a rollback would not show.
     pub fn has_failed(&self) -> bool {
-        self.lock_state().has_failed
-    }
-
-    /// Returns whether the file lacks a validator's latest votes because of a failed write.
-    pub fn is_outdated(&self) -> bool {
-        self.is_validator && self.lock_state().is_outdated
+        self.has_failed.load(Ordering::SeqCst)
     }
 
     /// Returns why the node would not sign in a next epoch, unless it would. Only a write shows a full disk.
@@ -183,129 +190,118 @@ impl EpochWatermark {
                     .into(),
             );
         }
-        self.update_file();
-        let file = self.lock_file();
-        let content = file.content.clone().unwrap_or_else(|| self.lock_state().content.clone());
-        content
-            .store(&self.path)
+        let file = &mut *self.lock_file();
+        // The votes replace the file often enough, and would wait for another replacement.
+        if file
+            .slots
+            .as_ref()
+            .is_some_and(|(_, created_at)| created_at.elapsed() < REPLACEMENT_INTERVAL)
+        {
+            return Ok(());
+        }
+        self.replace_file(file)
             .map_err(|error| format!("it cannot write epoch_floor_file: {error}"))
     }
 
-    pub fn record_persisting(&self, sequence: u64, record: &SafetyRecord) {
-        self.lock_state().pending_votes.insert(sequence, VoteMark::from_record(record));
+    /// Stores `record` while `sync_log` makes it durable in the log. If the watermark's write fails, the
+    /// protocol gets [`Event::KeysWithheld`] before this returns, and so discards the vote.
+    pub fn store_record(
+        &self,
+        record: &SafetyRecord,
+        sync_log: impl FnOnce() -> Result<(), StorageError>,
+    ) -> Result<(), NodeError> {
+        let file = &mut *self.lock_file();
+        if self.is_rolled_back() {
+            // A new watermark beside the old log would end the rollback.
+            sync_log()?;
+            file.content.last_vote = None;
+            file.record_durable_vote(record);
+            self.is_rolled_back.store(false, Ordering::SeqCst);
+            self.write_record(file, record);
+            return Ok(());
+        }
+        std::thread::scope(|scope| {
+            crate::subsystems::spawn_thread(scope, "watermark", || {
+                self.write_record(file, record)
+            })?;
+            Ok::<_, NodeError>(sync_log()?)
+        })?;
+        file.record_durable_vote(record);
+        Ok(())
     }
 
-    /// Advances the watermark to the safety record of `sequence`, which is durable. A validator stores
-    /// none before it has recovered from others.
-    pub fn record_persisted(&self, sequence: u64) {
-        let mut state = self.lock_state();
-        let durable_votes = state.pending_votes.extract_if(..=sequence, |_, _| true);
-        let Some((_, vote)) = durable_votes.last() else { return };
-        let was_rolled_back = std::mem::take(&mut state.is_rolled_back);
-        let has_voted = vote.view > View::default();
-        if has_voted || was_rolled_back {
-            state.content.last_vote = has_voted.then_some(vote);
-        }
-        let is_first_vote = has_voted
-            && vote.is_ahead_of(state.initial_vote)
-            && state.first_vote_epoch.replace(vote.epoch) != Some(vote.epoch);
-        if is_first_vote || was_rolled_back {
-            // The receiver is gone only while the node stops.
-            let _ = self.requests.send(Request::Write);
-        }
+    fn write_record(&self, file: &mut FileState, record: &SafetyRecord) {
+        file.content.latest_record = Some(record.clone());
+        let result = match &mut file.slots {
+            Some((slots, created_at)) if created_at.elapsed() < REPLACEMENT_INTERVAL => {
+                slots.store_record(file.content.last_vote, record)
+            }
+            _ => self.replace_file(file),
+        };
+        self.report_write(file, result);
     }
 
+    /// Writes nothing if the file is current. Otherwise it also repeats a failed write.
     pub fn store_epoch(&self, chain: &Chain) {
-        let mut state = self.lock_state();
-        state.epoch = chain.epoch();
-        state.content.proofs = chain.list_epoch_proofs(chain.epoch());
-        drop(state);
-        self.update_file();
-    }
-
-    /// A failure withholds the keys while the file lacks the epoch, or is not a validator's own watermark.
-    /// Any other only widens the rollback that does not show, so it never stops the votes.
-    fn update_file(&self) {
-        let mut file = self.lock_file();
-        let state = self.lock_state();
-        if state.is_rolled_back {
+        let file = &mut *self.lock_file();
+        let proofs = chain.list_epoch_proofs(chain.epoch());
+        file.is_current &= file.content.proofs == proofs;
+        file.content.proofs = proofs;
+        if self.is_rolled_back() {
             return;
         }
-        let (content, epoch) = (state.content.clone(), state.epoch);
-        drop(state);
-        let error = self.write_file(&mut file, content, epoch).err();
-        let has_failed = file.epoch < epoch || self.is_validator && file.content.is_none();
-        let had_error = std::mem::replace(&mut self.lock_state().is_outdated, error.is_some());
-        let has_changed =
-            std::mem::replace(&mut self.lock_state().has_failed, has_failed) != has_failed;
-        if has_changed {
-            self.inbox.push_event(Event::KeysWithheld(has_failed));
-        }
-        match error {
-            Some(error) if has_changed && has_failed => {
-                tracing::error!(%error, "the node uses no keys until it can write epoch_floor_file");
-            }
-            Some(error) if !had_error => {
-                tracing::warn!(%error, "cannot write epoch_floor_file, so a rollback may not show");
-            }
-            _ => {}
+        let result = if file.is_current { Ok(()) } else { self.replace_file(file) };
+        self.report_write(file, result);
+    }
+
+    /// Gives a file with slots a new birth time and the exact last vote, in the format that every
+    /// release reads. The log holds the latest record durably.
+    pub fn close_file(&self) {
+        let file = &mut *self.lock_file();
+        if !self.is_rolled_back()
+            && file.content.latest_record.take().is_some()
+            && let Err(error) = self.replace_file(file)
+        {
+            tracing::warn!(%error, "cannot write epoch_floor_file");
         }
     }
 
-    /// Writes nothing if the file is current, so a restart needs no free space.
-    fn write_file(
-        &self,
-        file: &mut FileState,
-        content: Watermark,
-        epoch: Epoch,
-    ) -> Result<(), StorageError> {
-        if file.content.as_ref() != Some(&content) {
-            content.store(&self.path)?;
-            (file.content, file.epoch) = (Some(content), epoch);
-        }
-        if !file.has_marker {
-            WatermarkMarker::store(&self.data_directory)?;
-            file.has_marker = true;
-        }
+    fn replace_file(&self, file: &mut FileState) -> Result<(), StorageError> {
+        // After a failure the path may name another file than the slots do.
+        file.slots = None;
+        file.slots = file.content.replace_file(&self.path)?.map(|slots| (slots, Instant::now()));
         Ok(())
+    }
+
+    /// Withholds the keys after a failed write, and releases them after a successful one.
+    fn report_write(&self, file: &mut FileState, mut result: Result<(), StorageError>) {
+        if result.is_ok() && !file.has_marker {
+            result = WatermarkMarker::store(&self.data_directory);
+            file.has_marker = result.is_ok();
+        }
+        file.is_current = result.is_ok();
+        if result.is_err() {
+            file.slots = None;
+        }
+        if self.has_failed.swap(result.is_err(), Ordering::SeqCst) != result.is_err() {
+            self.inbox.push_event(Event::KeysWithheld(result.is_err()));
+            if let Err(error) = result {
+                tracing::error!(%error, "the node uses no keys until it can write epoch_floor_file");
+            }
+        }
     }
 
     fn lock_file(&self) -> MutexGuard<'_, FileState> {
         self.file.lock().unwrap_or_else(PoisonError::into_inner)
     }
-
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
 }
 
-/// Writes the votes to the watermark on its own thread, so that no vote waits for that.
-pub(crate) struct PeriodicWriter {
-    watermark: Arc<EpochWatermark>,
-    requests: Receiver<Request>,
-}
-
-/// Stops a [`PeriodicWriter`] when it is dropped.
-pub(crate) struct StopGuard(Sender<Request>);
-
-impl Drop for StopGuard {
-    fn drop(&mut self) {
-        let _ = self.0.send(Request::Stop);
-    }
-}
-
-impl PeriodicWriter {
-    pub fn create_stop_guard(&self) -> StopGuard {
-        StopGuard(self.watermark.requests.clone())
-    }
-
-    pub fn run_writes(self) {
-        loop {
-            let request = self.requests.recv_timeout(WRITE_INTERVAL);
-            self.watermark.update_file();
-            if matches!(request, Ok(Request::Stop) | Err(RecvTimeoutError::Disconnected)) {
-                return;
-            }
+impl FileState {
+    /// Notes for the next write that the log holds `record` durably.
+    fn record_durable_vote(&mut self, record: &SafetyRecord) {
+        let vote = VoteMark::from_record(record);
+        if vote.view > View::default() {
+            self.content.last_vote = Some(vote);
         }
     }
 }

@@ -35,4 +35,4 @@ pub use log::{
 pub use member_index::{MemberIndex, MemberPart};
 pub use priority::lower_thread_priority;
 pub use state::{CheckpointWriter, RestoredState, SnapshotReader, SnapshotWriter, StateDirectory};
-pub use watermark::{VoteMark, Watermark, WatermarkMarker, WatermarkOrigin};
+pub use watermark::{VoteMark, Watermark, WatermarkMarker, WatermarkOrigin, WatermarkSlots};

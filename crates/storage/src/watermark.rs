@@ -1,20 +1,27 @@
 //! The watermark file, which a node keeps outside its data directory so that a rollback of that shows.
+//!
+//! The file is one envelope. While a validator votes, two slots precede that envelope. Each vote
+//! overwrites the older slot in place, so a torn write leaves the other one intact.
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hinterland_types::{Epoch, EpochProof, Height, SafetyRecord, Timestamp, View};
+use hinterland_types::{Epoch, EpochProof, Height, SafetyRecord, Timestamp, View, encode};
 
-use crate::envelope::{encode_envelope, read_envelope};
+use crate::envelope::{decode_envelope, encode_envelope};
 use crate::error::{IoContext, Result};
 use crate::files::{commit_file, ignore_data_loss, sync_file};
 
 /// Starts the content. An epoch floor, which is the file of earlier releases, has its number of proofs there.
 const FORMAT_TAG: u32 = u32::MAX;
+/// Whole pages that hold a safety record with two signer sets of 65,536 validators.
+const SLOT_LENGTH: usize = 20 << 10;
+const SLOT_COUNT: usize = 2;
 const MARKER_FILE_NAME: &str = "watermark-marker";
 const FLOOR_MARKER_FILE_NAME: &str = "floor-marker";
 /// The limit of Linux for one path.
@@ -54,6 +61,52 @@ pub struct Watermark {
     pub proofs: Vec<Arc<EpochProof>>,
     /// Never ahead of the durable safety record. `None` before the first vote.
     pub last_vote: Option<VoteMark>,
+    /// Covers every vote that has left the validator. It is synced in parallel with the log, so a power
+    /// loss can leave it ahead of that. `None` if `last_vote` covers those votes. Only a slot stores it.
+    #[borsh(skip)]
+    pub latest_record: Option<SafetyRecord>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Slot {
+    sequence: u64,
+    last_vote: Option<VoteMark>,
+    record: SafetyRecord,
+}
+
+impl Slot {
+    fn encode(&self) -> Vec<u8> {
+        let bytes = encode(&encode_envelope(self));
+        assert!(bytes.len() <= SLOT_LENGTH, "a slot of {} bytes exceeds SLOT_LENGTH", bytes.len());
+        bytes
+    }
+
+    /// Returns `None` if the slot is unused, torn or damaged.
+    fn decode(mut bytes: &[u8], path: &Path) -> Result<Option<Self>> {
+        decode_envelope(&Vec::<u8>::deserialize(&mut bytes).unwrap_or_default(), path)
+    }
+}
+
+/// An open watermark with slots. After an error the content of the file is unknown, so replace it.
+pub struct WatermarkSlots {
+    file: File,
+    path: PathBuf,
+    sequence: u64,
+}
+
+impl WatermarkSlots {
+    /// Durably sets [`Watermark::last_vote`] and [`Watermark::latest_record`] with one `fdatasync`.
+    pub fn store_record(
+        &mut self,
+        last_vote: Option<VoteMark>,
+        record: &SafetyRecord,
+    ) -> Result<()> {
+        self.sequence += 1;
+        let slot = Slot { sequence: self.sequence, last_vote, record: record.clone() };
+        let offset = self.sequence % SLOT_COUNT as u64 * SLOT_LENGTH as u64;
+        let result = self.file.write_all_at(&slot.encode(), offset);
+        result.and_then(|()| self.file.sync_data()).context("write", &self.path)
+    }
 }
 
 /// Where the content of a watermark file comes from.
@@ -71,32 +124,87 @@ pub enum WatermarkOrigin {
 impl Watermark {
     /// Reads the file at `path`. It verifies no proof.
     pub fn load(path: &Path) -> Result<(Self, WatermarkOrigin)> {
-        if let Some((FORMAT_TAG, recorded, watermark)) =
-            read_envelope::<(u32, Option<u128>, Self)>(path)?
-        {
+        let bytes = ignore_data_loss(fs::read(path)).context("read", path)?.unwrap_or_default();
+        if let Some((recorded, watermark)) = Self::decode(&bytes, path)? {
             let actual = get_birth_time_ns(&fs::metadata(path).context("inspect", path)?);
             let is_copy = recorded.zip(actual).is_some_and(|(recorded, actual)| recorded != actual);
             let origin = if is_copy { WatermarkOrigin::Copy } else { WatermarkOrigin::Original };
             return Ok((watermark, origin));
         }
         // A floor of a restored network ends with the time of that restore.
-        let with_time = read_envelope::<(_, Timestamp)>(path)?.map(|(proofs, _)| proofs);
-        Ok(match read_envelope(path)?.or(with_time) {
+        let with_time = decode_envelope::<(_, Timestamp)>(&bytes, path)?.map(|(proofs, _)| proofs);
+        Ok(match decode_envelope(&bytes, path)?.or(with_time) {
             Some(proofs) => (Self { proofs, ..Self::default() }, WatermarkOrigin::Floor),
             None => (Self::default(), WatermarkOrigin::Missing),
         })
     }
 
+    /// Returns the latest vote that may have left the validator.
+    pub fn get_latest_vote(&self) -> Option<VoteMark> {
+        let latest = self.latest_record.as_ref().map(VoteMark::from_record);
+        let is_later =
+            |vote: &VoteMark| vote.view > View::default() && vote.is_ahead_of(self.last_vote);
+        latest.filter(is_later).or(self.last_vote)
+    }
+
+    /// Returns the recorded birth time and the content, or `None` if `bytes` is no intact watermark.
+    fn decode(bytes: &[u8], path: &Path) -> Result<Option<(Option<u128>, Self)>> {
+        if let Some((FORMAT_TAG, birth_time_ns, watermark)) = decode_envelope(bytes, path)? {
+            return Ok(Some((birth_time_ns, watermark)));
+        }
+        let (slots, envelope) = bytes.split_at(bytes.len().min(SLOT_COUNT * SLOT_LENGTH));
+        let Some((FORMAT_TAG, birth_time_ns, watermark)) = decode_envelope(envelope, path)? else {
+            return Ok(None);
+        };
+        let slots = slots.chunks(SLOT_LENGTH).map(|slot| Slot::decode(slot, path));
+        let slots = slots.collect::<Result<Vec<_>>>()?.into_iter().flatten();
+        Ok(slots.max_by_key(|slot| slot.sequence).map(|Slot { last_vote, record, .. }| {
+            (birth_time_ns, Self { last_vote, latest_record: Some(record), ..watermark })
+        }))
+    }
+
     /// Durably replaces the file at `path`, or its target if it is a symbolic link.
     pub fn store(&self, path: &Path) -> Result<()> {
+        self.replace_file(path).map(drop)
+    }
+
+    /// Like [`Self::store`]. Returns the slots of the new file, unless `latest_record` is `None`.
+    pub fn replace_file(&self, path: &Path) -> Result<Option<WatermarkSlots>> {
         let target = resolve_symbolic_links(path);
         let temporary_path = target.with_added_extension("tmp");
+        let mut bytes = Vec::new();
+        if let Some(record) = self.latest_record.clone() {
+            bytes = Slot { sequence: 0, last_vote: self.last_vote, record }.encode();
+            bytes.resize(SLOT_COUNT * SLOT_LENGTH, 0);
+        }
         let write_file = |mut file: File| {
             let birth_time_ns = get_birth_time_ns(&file.metadata()?);
-            file.write_all(&encode_envelope(&(FORMAT_TAG, birth_time_ns, self)))?;
-            commit_file(&file, &temporary_path, &target)
+            bytes.extend(encode_envelope(&(FORMAT_TAG, birth_time_ns, self)));
+            file.write_all(&bytes)?;
+            commit_file(&file, &temporary_path, &target).map(|()| file)
         };
-        File::create(&temporary_path).and_then(write_file).context("create", path)
+        let file = File::create(&temporary_path).and_then(write_file).context("create", path)?;
+        Ok(self.latest_record.is_some().then(|| WatermarkSlots {
+            file,
+            path: path.into(),
+            sequence: 0,
+        }))
+    }
+
+    /// Records `owner` beside the file at `path`, unless an owner is recorded there. Returns the path
+    /// of that record and its owner.
+    pub fn claim_file(path: &Path, owner: &str) -> io::Result<(PathBuf, String)> {
+        let owner_path = resolve_symbolic_links(path).with_added_extension("owner");
+        let mut file = File::options().create(true).append(true).open(&owner_path)?;
+        file.lock()?;
+        let content = String::from_utf8_lossy(&fs::read(&owner_path)?).into_owned();
+        // A line without its end is a torn write.
+        if let Some((recorded, _)) = content.split_once('\n').filter(|_| !content.contains('\0')) {
+            return Ok((owner_path, recorded.into()));
+        }
+        file.set_len(0)?;
+        file.write_all(format!("{owner}\n").as_bytes())?;
+        Ok((owner_path, owner.into()))
     }
 
     /// Makes the existing file at `path` durable, which an operator may have just moved there.

@@ -33,7 +33,7 @@ const OBJECT_PROBLEMS: [ProblemKind; 3] = [
 /// older block and has finalized a block since the latest change of the nodes, every archive has
 /// checked its blocks since its start, and no problem stops the chain. With fewer than two archives,
 /// f + 1 validators, and at least two, or else all nodes must have checked theirs too. It
-/// is 1 as well if the chain contradicts the trust file, a validator cannot write its watermark, or the
+/// is 1 as well if the chain contradicts the trust file, a node cannot write its watermark, or the
 /// object store of an archive fails, has damaged objects or is that of all archives.
 #[derive(clap::Args)]
 pub struct Args {
@@ -189,7 +189,7 @@ async fn poll_nodes(reader: &ChainReader, max_lag: u64, deadline: Instant) -> Re
                 failures.push("the nodes report a critical problem".into());
             }
             if problems.iter().any(|problem| problem.kind == ProblemKind::WatermarkOutdated) {
-                failures.push("a validator cannot write its epoch_floor_file".into());
+                failures.push("a node cannot write its epoch_floor_file".into());
             }
             if problems.iter().any(|problem| OBJECT_PROBLEMS.contains(&problem.kind)) {
                 failures.push("the archives do not hold two copies of the history".into());

@@ -25,6 +25,7 @@ mod node_health;
 mod node_startup;
 mod object_storage;
 mod operation;
+mod power_loss;
 mod probes;
 mod receipt_bundle;
 mod restore;

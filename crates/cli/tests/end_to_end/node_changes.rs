@@ -113,18 +113,16 @@ fn blocks_continue_until_the_added_validator_runs_with_a_safety_record_at_its_ad
 }
 
 #[test]
-fn a_change_waits_while_two_of_four_validators_cannot_write_their_watermarks() {
+fn a_change_waits_while_its_added_node_cannot_write_its_watermark() {
     let workspace = start_devnet();
-    let links = ["validator-0", "validator-1"].map(|name| {
-        let link = workspace.load_config(name).get_watermark_path().with_added_extension("tmp");
-        // The file exists for a moment during each write.
-        wait_for_value("a link", || std::os::unix::fs::symlink("/dev/full", &link).ok());
-        link
-    });
-    propose_change(&workspace, &format_update(&prepare_addition(&workspace, "leader-1")));
-    wait_for_refusal(&workspace, &["needs 3 of its validators", "cannot write epoch_floor_file"]);
+    let update = prepare_addition(&workspace, "leader-1");
+    let link = workspace.load_config("leader-1").get_watermark_path().with_added_extension("tmp");
+    // The file exists for a moment during each write.
+    wait_for_value("a link", || std::os::unix::fs::symlink("/dev/full", &link).ok());
+    propose_change(&workspace, &format_update(&update));
+    wait_for_refusal(&workspace, &["leader-1", "cannot write epoch_floor_file"]);
     workspace.submit_as_agent("before", &[("a", "50")], 0);
-    links.iter().for_each(|link| fs::remove_file(link).unwrap());
+    fs::remove_file(link).unwrap();
     workspace.run_command(SUBMISSION, 0);
     workspace.submit_as_agent("after", &[("b", "50")], 0);
 }

@@ -7,6 +7,7 @@ pub mod support;
 use std::fs;
 
 use hinterland_api_types::ProblemKind;
+use hinterland_types::NodeState;
 use rand::seq::SliceRandom;
 use serde_json::Value;
 
@@ -104,7 +105,7 @@ fn network_resumes_unattended_after_kills_at_any_moment() {
 }
 
 #[test]
-fn validator_that_cannot_update_its_watermark_keeps_voting_and_fails_the_status() {
+fn validator_that_cannot_update_its_watermark_stops_voting_and_fails_the_status() {
     let workspace = start_minimal_devnet();
     let path =
         workspace.load_config("validator-0").get_watermark_path().with_added_extension("tmp");
@@ -112,9 +113,12 @@ fn validator_that_cannot_update_its_watermark_keeps_voting_and_fails_the_status(
     workspace.wait_for_problem("leader-0", ProblemKind::WatermarkOutdated, &["validator-0"]);
     let output = workspace.run_command("status --genesis net/genesis.json", 1);
     assert!(output.stderr.contains("epoch_floor_file cannot be written"), "{output:?}");
-    settle_trade(&workspace, "kept", "10");
+    wait_for_value("the chain to stall", || {
+        workspace.get_status("producer-0").filter(|status| status.state == NodeState::Stalled)
+    });
     fs::remove_dir(path).unwrap();
     wait_until_healthy(&workspace);
+    settle_trade(&workspace, "kept", "10");
 }
 
 /// One node has the newest backup, one has no data, and each other node has one of two older backups.

@@ -198,7 +198,7 @@ impl Monitor {
         let objects = self.handle.health.lock_objects();
         let watermark_warning = match self.handle.health.get_signing_state() {
             SigningState::AwaitingRecovery => Some(ProblemKind::RolledBack),
-            SigningState::EnabledWithOutdatedWatermark => Some(ProblemKind::WatermarkOutdated),
+            SigningState::WriteFailed => Some(ProblemKind::WatermarkOutdated),
             _ => None,
         };
         let warnings = [

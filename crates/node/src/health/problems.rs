@@ -17,10 +17,7 @@ const MAX_NAMED_NODES: usize = 12;
 const WARNINGS: [(ProblemKind, &str); 10] = [
     (ProblemKind::DuplicateKey, "two processes run with the keys of"),
     (ProblemKind::StorageBlocked, "a write to the disk does not return on"),
-    (
-        ProblemKind::WatermarkOutdated,
-        "epoch_floor_file cannot be written, so a rollback may not show, on",
-    ),
+    (ProblemKind::WatermarkOutdated, "epoch_floor_file cannot be written, so no keys are used, on"),
     (ProblemKind::MissingBlocks, "final blocks are missing from"),
     (ProblemKind::ObjectStoreUnavailable, "the object store fails or is slow on"),
     (ProblemKind::DamagedObjects, "objects with final blocks are absent or corrupt on"),

@@ -3,16 +3,16 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hinterland_consensus::{Action, Event};
-use hinterland_node::{NodeConfig, init_node};
+use hinterland_node::{NodeConfig, NodeError, init_node};
 use hinterland_storage::{Watermark, WatermarkOrigin, load_epochs, store_epochs};
 use hinterland_types::{
     Chain, Epoch, NodeId, NodeKeys, Role, Round, SafetyRecord, Term, Timestamp, View, encode,
 };
 
-use crate::harness::{PRODUCER, TIMEOUT, TestNetwork, VALIDATOR};
+use crate::harness::{PRODUCER, TestNetwork, VALIDATOR};
 use crate::scripted::{ScriptedNode, expect_event};
 
 /// Stores a vote of `round` as the protocol does.
@@ -55,15 +55,22 @@ fn copy_path(source: &Path, destination: &Path) {
 
 fn read_voted_round(config: &NodeConfig) -> Option<u64> {
     let (watermark, _) = Watermark::load(&config.get_watermark_path()).unwrap();
-    watermark.last_vote.map(|vote| vote.view.round.0)
+    watermark.get_latest_vote().map(|vote| vote.view.round.0)
 }
 
-fn wait_for_voted_round(config: &NodeConfig, round: u64) {
-    let deadline = Instant::now() + TIMEOUT;
-    while read_voted_round(config) != Some(round) {
-        assert!(Instant::now() < deadline, "the watermark lacks round {round} after TIMEOUT");
-        std::thread::sleep(Duration::from_millis(5));
-    }
+/// Stores a vote of `round`, and waits until it may leave.
+fn cast_vote(node: &ScriptedNode, round: u64) {
+    persist_vote(node, &node.setup.chain, round);
+    expect_event!(node, Event::Persisted { .. } => ());
+}
+
+/// Stops the node, and leaves its watermark as a kill does.
+fn kill_node(node: ScriptedNode, config: &NodeConfig) {
+    let path = config.get_watermark_path();
+    let link = path.with_added_extension("link");
+    fs::hard_link(&path, &link).unwrap();
+    node.running.stop_node();
+    fs::rename(link, path).unwrap();
 }
 
 /// Asserts that the rollback outlasts restarts, and ends with the first stored record.
@@ -130,14 +137,69 @@ fn only_a_validator_is_rolled_back() {
 }
 
 #[test]
-fn running_validator_writes_its_first_vote_and_later_ones() {
+fn watermark_holds_each_vote_before_it_leaves() {
     let (network, config) = create_validator();
     let node = ScriptedNode::start(&network, config.clone());
-    for round in [2, 3] {
-        persist_vote(&node, &node.setup.chain, round);
-        wait_for_voted_round(&config, round);
+    for round in 2..8 {
+        cast_vote(&node, round);
+        assert_eq!(read_voted_round(&config), Some(round));
     }
     node.running.stop_node();
+}
+
+#[test]
+fn killed_validator_adopts_one_missing_vote_and_is_rolled_back_by_two() {
+    let (network, config) = create_validator();
+    let node = ScriptedNode::start(&network, config.clone());
+    let [older, previous] = [2, 3].map(|round| {
+        cast_vote(&node, round);
+        let data_directory = network.get_path(&format!("backup-{round}"));
+        copy_path(&config.data_directory, &data_directory);
+        NodeConfig { data_directory, ..config.clone() }
+    });
+    cast_vote(&node, 4);
+    kill_node(node, &config);
+    assert!(is_rolled_back(&network, &older));
+    // The second start finds the record only in the log.
+    for _ in 0..2 {
+        let node = ScriptedNode::start(&network, previous.clone());
+        node.running.stop_node();
+        let last_vote = node.setup.safety_record.unwrap().last_vote.unwrap();
+        assert_eq!((node.setup.is_rolled_back, last_vote.view.round), (false, Round(4)));
+    }
+}
+
+#[test]
+fn backup_that_overwrites_the_watermark_in_place_is_a_copy() {
+    let (network, config) = create_validator();
+    let node = ScriptedNode::start(&network, config.clone());
+    cast_vote(&node, 2);
+    let backup = NodeConfig { data_directory: network.get_path("backup"), ..config.clone() };
+    copy_path(&config.data_directory, &backup.data_directory);
+    let content = fs::read(config.get_watermark_path()).unwrap();
+    // Birth times have the resolution of a clock tick.
+    std::thread::sleep(Duration::from_millis(20));
+    cast_vote(&node, 3);
+    node.running.stop_node();
+    fs::write(config.get_watermark_path(), content).unwrap();
+    assert!(is_rolled_back(&network, &backup));
+}
+
+#[test]
+fn watermark_of_another_node_is_refused() {
+    let network = TestNetwork::new();
+    let epoch_floor_file = Some(network.get_path("watermark"));
+    let [config, other] = [VALIDATOR, PRODUCER].map(|node| NodeConfig {
+        epoch_floor_file: epoch_floor_file.clone(),
+        ..network.create_config(node)
+    });
+    init_node(&config).unwrap();
+    run_and_vote(&network, &config, 1);
+    assert!(matches!(init_node(&other), Err(NodeError::SharedWatermark { .. })));
+    let error = network.start_node(other, hinterland_consensus::create_node).wait_for_failure();
+    assert!(error.to_string().contains("belongs to validator-0"), "{error}");
+    assert_eq!(read_voted_round(&config), Some(1));
+    assert!(!is_rolled_back(&network, &config));
 }
 
 /// A kill leaves the previous file, which is behind the safety record, and any prefix of the next.
@@ -159,23 +221,22 @@ fn interrupted_replacement_is_no_rollback() {
 }
 
 #[test]
-fn failed_write_of_a_vote_withholds_no_keys_and_is_no_rollback() {
-    let network = TestNetwork::new();
-    let config = network.create_config(VALIDATOR);
-    init_node(&config).unwrap();
-    store_epochs(&config.data_directory, &change_nodes(&network)).unwrap();
-    run_and_vote(&network, &config, 1);
-    fs::create_dir(config.get_watermark_path().with_added_extension("tmp")).unwrap();
+fn failed_write_of_a_vote_withholds_the_keys_until_a_write_succeeds_and_is_no_rollback() {
+    let (network, config) = create_validator();
+    let temporary_path = config.get_watermark_path().with_added_extension("tmp");
+    fs::create_dir(&temporary_path).unwrap();
     let node = ScriptedNode::start(&network, config.clone());
-    for round in 2..20 {
-        persist_vote(&node, &node.setup.chain, round);
-        node.wait_for_event(|event| {
-            assert!(!matches!(event, Event::KeysWithheld(_)));
-            matches!(event, Event::Persisted { .. }).then_some(())
-        });
-    }
-    node.running.stop_node();
+    persist_vote(&node, &node.setup.chain, 2);
+    assert!(node.wait_for_event(|event| match event {
+        Event::KeysWithheld(are_withheld) => Some(are_withheld),
+        Event::Persisted { .. } => Some(false),
+        _ => None,
+    }));
     assert_eq!(read_voted_round(&config), Some(1));
+    fs::remove_dir(temporary_path).unwrap();
+    assert!(!expect_event!(node, Event::KeysWithheld(are_withheld) => are_withheld));
+    assert_eq!(read_voted_round(&config), Some(2));
+    kill_node(node, &config);
     assert!(!is_rolled_back(&network, &config));
 }
 
