@@ -4,8 +4,8 @@ use std::io::{BufRead, Seek, SeekFrom};
 use std::sync::mpsc;
 use std::thread;
 
-use hinterland_ledger::{ExecutionError, Finalization, Ledger};
-use hinterland_types::{BlockRef, EpochRegistry, FinalityProof, Hash, Height};
+use hinterland_ledger::{ExecutionError, Finalization, InvalidBlock, Ledger};
+use hinterland_types::{BlockRef, EpochRegistry, FinalityProof, Hash, Height, Release};
 use rayon::prelude::*;
 
 use crate::{ExportError, ExportRecord};
@@ -29,7 +29,20 @@ pub enum BlockDefect {
     #[error(transparent)]
     Record(#[from] ExportError),
     #[error("it is certified and fails replay: {0}")]
-    Replay(#[from] ExecutionError),
+    Replay(ExecutionError),
+    #[error("this program cannot replay it, because it lacks the rules of release {0}")]
+    UnknownRules(Release),
+}
+
+impl From<ExecutionError> for BlockDefect {
+    fn from(error: ExecutionError) -> Self {
+        match error {
+            ExecutionError::Invalid(InvalidBlock::UnknownRules { release }) => {
+                Self::UnknownRules(release)
+            }
+            error => Self::Replay(error),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use hinterland_api_types::{EvidenceDetail, EvidenceRecord, EvidenceResponse};
-use hinterland_ledger::ExecutionError;
+use hinterland_ledger::{ExecutionError, InvalidBlock, Ledger};
 use hinterland_provisioning::files::{create_json, read_json};
-use hinterland_types::{BlockId, Chain, ChainId, EpochProof, Evidence, Hash, NodeId, ProofError};
+use hinterland_types::{
+    Block, BlockId, Chain, ChainId, EpochProof, Evidence, Hash, NodeId, ProofError,
+};
 use serde::{Deserialize, Serialize};
 
 use super::replay::replay_file;
@@ -80,7 +82,7 @@ fn verify_record(chain: &Chain, record: &EvidenceRecord) -> Result<Evidence> {
         }
         EvidenceDetail::InvalidBlock { header, block, .. } => {
             let bytes = hex::decode(block.context("block is absent")?)?;
-            let block: Arc<hinterland_types::Block> = borsh::from_slice(&bytes)?;
+            let block: Arc<Block> = borsh::from_slice(&bytes)?;
             ensure!(*block.signed_header() == *header, "header is not that of block");
             Evidence::InvalidBlock { block, reason: String::new() }
         }
@@ -141,8 +143,8 @@ fn export_evidence(session: &Session, output: &Path) -> Result<()> {
     Ok(())
 }
 
-/// The outcome of replaying each accused block on its parent, if that is in the exported chain.
-type Replays = BTreeMap<BlockId, Result<(), ExecutionError>>;
+/// The defect of each accused block whose parent is in the exported chain, or else why none is proven.
+type Replays = BTreeMap<BlockId, Result<InvalidBlock, String>>;
 
 fn verify_file(chain: &Arc<Chain>, chain_file: Option<&Path>, path: &Path) -> Result<()> {
     let file: EvidenceFile = read_json(path)?;
@@ -182,10 +184,35 @@ fn replay_accused_blocks(
     }
     replay_file(chain, chain_file, |ledger| {
         for block in blocks_by_parent.remove(&ledger.get_view().block().id).unwrap_or_default() {
-            replays.insert(block.id(), ledger.replay_block(block));
+            replays.insert(block.id(), find_defect(ledger, block));
         }
     })?;
     Ok(replays)
+}
+
+/// Replays a child of the final block of `ledger`. Only the rules under which it was signed can convict it.
+fn find_defect(ledger: &mut Ledger, block: &Arc<Block>) -> Result<InvalidBlock, String> {
+    let (view, header) = (ledger.get_view(), block.header());
+    let epoch =
+        view.chain().iter_epochs().rfind(|chain| chain.start_block().height <= view.block().height);
+    if epoch.is_none_or(|chain| chain.epoch() != header.epoch) {
+        return Err(format!(
+            "the exported chain does not continue its parent in epoch {}",
+            header.epoch
+        ));
+    }
+    match ledger.replay_block(block) {
+        Ok(()) => Err(format!("the block for slot {} is valid", header.slot)),
+        Err(ExecutionError::Invalid(defect))
+            if !matches!(
+                defect,
+                InvalidBlock::EpochNotStarted { .. } | InvalidBlock::UnknownRules { .. }
+            ) =>
+        {
+            Ok(defect)
+        }
+        Err(error) => Err(format!("the block cannot be replayed: {error}")),
+    }
 }
 
 fn describe_offence(evidence: &Evidence, replays: Option<&Replays>) -> Result<String> {
@@ -203,8 +230,8 @@ fn describe_offence(evidence: &Evidence, replays: Option<&Replays>) -> Result<St
             let slot = block.header().slot;
             let parent_id = block.header().parent_id;
             match replays.context("an invalid block needs --chain")?.get(&block.id()) {
-                Some(Err(error)) => format!("signed an invalid block for slot {slot}: {error}"),
-                Some(Ok(())) => bail!("the block for slot {slot} is valid"),
+                Some(Ok(defect)) => format!("signed an invalid block for slot {slot}: {defect}"),
+                Some(Err(reason)) => bail!("{reason}"),
                 None => bail!("parent_id {parent_id} is not in the exported chain"),
             }
         }

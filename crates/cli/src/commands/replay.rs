@@ -54,6 +54,11 @@ pub fn replay_from_checkpoint(
         StateDirectory { path: directory.join("state"), checkpoint_interval: CHECKPOINT_INTERVAL };
     let chain = Arc::new(load_epochs(directory, chain)?);
     let RestoredState { mut ledger, mut writer, .. } = state.restore_without_log(&chain)?;
+    // A replay learns of epochs ahead of its block, and a restore may have abandoned those since.
+    let height = ledger.get_view().block().height;
+    let reached = chain.iter_epochs().rfind(|chain| chain.start_block().height < height);
+    let chain = Arc::new(reached.unwrap_or_else(|| chain.to_genesis()));
+    ledger.set_chain(chain.clone());
     let mut stored_epoch = chain.epoch();
     let mut last_proof = None;
     let prefix_path = directory.join("verified-prefix.json");

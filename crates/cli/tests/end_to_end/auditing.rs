@@ -1,5 +1,8 @@
 use std::fs;
 
+use hinterland_reports::{ExportRecord, read_export_header};
+use serde_json::json;
+
 use crate::harness::{Workspace, wait_for_value};
 use crate::operation::copy_directory;
 
@@ -129,4 +132,28 @@ fn export_that_ends_in_an_abandoned_epoch_is_left_unchanged() {
         fs::read(workspace.resolve_path("chain.bin")).unwrap() == bytes,
         "the file has changed"
     );
+
+    // The checkpoint stops at the restore's start block, and has read the abandoned change ahead of it.
+    let replay = format!("{REPLAY} --checkpoint audit");
+    workspace.run_command(&replay, 1);
+    fs::remove_file(workspace.resolve_path("chain.bin")).unwrap();
+    workspace.run_command(EXPORT, 0);
+    assert!(workspace.run_command(&replay, 0).stdout.contains("after the checkpoint"));
+
+    // Every block of the abandoned export is valid, so none convicts its producer.
+    workspace.run_command("evidence export --dir net --as auditor --output evidence.json", 0);
+    let (mut file, mut reader) = (workspace.read_json("evidence.json"), &bytes[..]);
+    read_export_header(&mut reader, workspace.open_devnet().chain()).unwrap();
+    let records = std::iter::from_fn(|| ExportRecord::read_from(&mut reader).unwrap());
+    let create_accusation = |ExportRecord { block, .. }| {
+        let (offender, encoded) =
+            (block.header().producer, hex::encode(borsh::to_vec(&block).unwrap()));
+        json!({"offender": format!("producer-{}", offender.0), "kind": "invalid_block", "reason": "", "header": block.signed_header(), "block": encoded})
+    };
+    file["evidence"] = records.map(create_accusation).collect();
+    workspace.write_file("evidence.json", &file.to_string());
+    let verify = "evidence verify --genesis net/genesis.json --chain chain.bin evidence.json";
+    let verdicts = workspace.run_command(verify, 1).stdout;
+    assert!(verdicts.lines().all(|line| line.starts_with("UNPROVEN")), "{verdicts}");
+    assert!(verdicts.contains("does not continue its parent in epoch 0"), "{verdicts}");
 }

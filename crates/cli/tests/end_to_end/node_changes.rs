@@ -181,6 +181,23 @@ fn a_change_is_not_sent_while_no_producer_answers_at_its_api_url() {
 }
 
 #[test]
+fn a_change_is_not_sent_if_the_producers_that_it_keeps_are_down() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 100");
+    kill_nodes(&workspace, "producer-1 producer-2");
+    let api_url = workspace.get_node("validator-0").api_url;
+    let mistyped =
+        format_update(&NodeUpdate { api_url, ..prepare_addition(&workspace, "producer-3") });
+    for (addition, expected) in
+        [("", "api_url of producer-1"), (&mistyped, "api_url of producer-3")]
+    {
+        propose_change(&workspace, &format!("{addition} --remove producer-0"));
+        let error = workspace.run_command(&format!("{SUBMISSION} --timeout-s 2"), 1).stderr;
+        assert!(error.contains("did not send") && error.contains(expected), "{error}");
+    }
+    workspace.submit_as_agent("out", &[("a", "50")], 0);
+}
+
+#[test]
 fn concurrent_signers_of_one_file_keep_both_signatures() {
     let workspace = Workspace::new();
     workspace.write_file(

@@ -57,53 +57,75 @@ impl NodeChangeArgs {
     }
 }
 
-/// Waits until the new `api_url`s leave clients a quorum of the validators and a producer, without which
+/// Waits until `change` leaves clients a quorum of the validators and a producer, without which
 /// they could not even submit a correction. The nodes check only the peer addresses.
 pub async fn wait_for_api_urls(
     reader: &ChainReader,
     options: &ClientOptions,
     change: &NodeChange,
 ) -> Result<()> {
-    let endpoints = change.updates.iter().map(|update| (update.node, update.api_url.clone()));
-    let options = ClientOptions { endpoints: endpoints.collect(), ..options.clone() };
-    let next_reader = ChainReader::new(reader.chain(), Credentials::Anonymous, &options)?;
+    if change.updates.is_empty() && change.removals.is_empty() {
+        return Ok(());
+    }
     let deadline = Instant::now() + options.read_timeout;
     let mut request_timeout = MIN_REQUEST_TIMEOUT;
     loop {
-        let requests = change.updates.iter().map(async |update| {
-            match timeout(request_timeout, next_reader.get_status_response(update.node)).await {
-                Ok(result) => result.err().map(|error| (update, error.to_string())),
-                Err(_) => Some((update, "the request timed out".to_owned())),
-            }
-        });
-        let mut failures = Vec::from_iter(join_all(requests).await.into_iter().flatten());
-        if failures.is_empty() {
-            return Ok(());
-        }
         reader.refresh_epochs(MIN_REQUEST_TIMEOUT).await;
         let chain = reader.chain();
         // The ledger refuses such a change, or has applied it.
         let Ok(nodes) = chain.apply_node_change(change) else { return Ok(()) };
-        failures.retain(|(update, _)| {
-            chain.get_node(update.node).is_none_or(|current| current.api_url != update.api_url)
-        });
-        let count_failures =
-            |role| failures.iter().filter(|(update, _)| update.node.role == role).count();
-        let fault_threshold = compute_fault_threshold(nodes.get_role(Role::Validator).len());
-        if count_failures(Role::Validator) <= fault_threshold
-            && count_failures(Role::Producer) < nodes.get_role(Role::Producer).len()
+        let endpoints = change.updates.iter().map(|update| (update.node, update.api_url.clone()));
+        let options = ClientOptions { endpoints: endpoints.collect(), ..options.clone() };
+        let next_reader = ChainReader::new(chain.clone(), Credentials::Anonymous, &options)?;
+        let find_failure = async |node| match timeout(
+            request_timeout,
+            next_reader.get_status_response(node),
+        )
+        .await
         {
+            Ok(result) => result.err().map(|error| error.to_string()),
+            Err(_) => Some("the request timed out".to_owned()),
+        };
+        let mut causes = Vec::new();
+        for role in [Role::Validator, Role::Producer] {
+            let members = Vec::from_iter(nodes.iter().filter(|(node, _)| node.role == role));
+            let is_new = |node, api_url| {
+                chain.get_node(node).is_none_or(|current| current.api_url != api_url)
+            };
+            let removals = Vec::from_iter(change.removals.iter().filter(|node| node.role == role));
+            if removals.is_empty()
+                && !members.iter().any(|(node, entry)| is_new(*node, entry.api_url.as_str()))
+            {
+                continue;
+            }
+            let errors = join_all(members.iter().map(|(node, _)| find_failure(*node))).await;
+            let failures =
+                members.iter().zip(errors).filter_map(|(member, error)| Some((member, error?)));
+            let failures = Vec::from_iter(failures);
+            let max_failure_count = match role {
+                Role::Validator => compute_fault_threshold(members.len()),
+                _ => members.len() - 1,
+            };
+            // A change that costs clients no node may be the remedy for those that are down.
+            if failures.len() > max_failure_count
+                && (failures.iter().any(|((node, entry), _)| is_new(*node, entry.api_url.as_str()))
+                    || join_all(removals.iter().map(|&&node| find_failure(node)))
+                        .await
+                        .contains(&None))
+            {
+                causes.extend(failures.iter().map(|((node, entry), error)| {
+                    format!("api_url of {node}, {}: {error}", entry.api_url)
+                }));
+            }
+        }
+        if causes.is_empty() {
             return Ok(());
         }
-        if Instant::now() >= deadline {
-            let causes = failures.iter().map(|(NodeUpdate { node, api_url, .. }, error)| {
-                format!("api_url of {node}, {api_url}: {error}")
-            });
-            bail!(
-                "after the change, clients would reach no quorum of the validators or no producer; {}",
-                Vec::from_iter(causes).join("; ")
-            );
-        }
+        ensure!(
+            Instant::now() < deadline,
+            "after the change, clients would reach no quorum of the validators or no producer; {}",
+            causes.join("; ")
+        );
         sleep(RETRY_INTERVAL).await;
         request_timeout = deadline
             .saturating_duration_since(Instant::now())
