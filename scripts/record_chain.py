@@ -139,6 +139,8 @@ class Recorder:
             self.apply_action(f"admit {name} --public-key {name}.public.json --credit-limit 500")
         rows = [row("rotated", 53, buyer=name)]
         self.submit_rows(name, rows, f"--key {name}.secret.json")
+        self.submit_rows(name, [row("rotated", 55, buyer=name)], f"--key {name}.secret.json --replace")
+        self.submit_rows(SELLER, [row("rotated", 56, buyer=name)])
         for key in (f"{name}-new", name):
             self.apply_action(f"rotate-key {name} --public-key {key}.public.json")
         for role in ("operator", "auditor"):
@@ -158,6 +160,71 @@ class Recorder:
         self.apply_action("set-pending-quota 500000")
         self.apply_action("set-network-delay 60")
 
+    def apply_file(self, action: str, lines: list[str], options: str = "") -> None:
+        (self.directory / "rows.csv").write_text("\n".join([*lines, ""]))
+        self.apply_action(f"{action} rows.csv {options}")
+
+    def record_exposure(self) -> None:
+        """Leaves short positions in each of the first quarter-hours, which the outages release."""
+        row = self.format_row
+        self.apply_action("set-currency CHF")
+        self.apply_action(f"set-collateral {SELLER} 2500.5")
+        for zone, price in [("zone-0", 40), ("zone-2", 75.25), ("zone-3", 9), ("zone-3", 0), ("nowhere", 1)]:
+            self.apply_action(f"set-risk-price {zone} {price}")
+        terms = ["15,1.501,84.20", "15,0.001,-12.05", "15,25,0"]
+        for first, count in [(0, 290), (290, 9), (299, 40)]:
+            indexes = range(first, first + count)
+            rows = [row(f"risk-{n}", n % 23, terms[n % 3], f"utility-01{n % 7}", f"zone-{n % 4}") for n in indexes]
+            self.submit_rows(AGENT, rows)
+        self.apply_action("set-risk-price zone-1 12.34")
+        self.apply_action("set-risk-price zone-0 41")
+        self.submit_rows(AGENT, [row("uncovered", 9, "15,4000,-0.01", zone="zone-2")])
+
+    def record_cycles(self) -> None:
+        fund, cycle = f"fund-{self.phase}", f"cycle-{self.phase}"
+        self.require_command(f"keygen --role participant --output {fund}")
+        self.apply_action(f"open-house-account {fund} --public-key {fund}.public.json --credit-limit 9000")
+        for _ in range(2):
+            self.apply_action(f"close-cycle {cycle} --value-date {self.format_delivery(96)[:10]}")
+        self.apply_action("set-currency EUR")
+        rows = [
+            f"{BUYER},from_participant,50,ROW-{self.phase}-1,{cycle}",
+            f"{BUYER},from_participant,50,ROW-{self.phase}-I,{cycle}",
+            f"{SELLER},to_participant,20,ROW-{self.phase}-2,{cycle}",
+            f"{SELLER},from_participant,20,ROW-{self.phase}-3,{cycle}",
+            f"{SELLER},to_participant,99999999,ROW-{self.phase}-4,{cycle}",
+            f"utility-010,from_participant,99999,ROW-{self.phase}-5,{cycle}",
+            f"{DEBTOR},from_participant,3.25,ROW-{self.phase}-6,",
+        ]
+        for _ in range(2):
+            header = "participant,direction,amount,reference,cycle"
+            self.apply_file("record-payments", [header, *rows], "--allow-similar-reference")
+            self.apply_action(f"reverse-payment-from {BUYER} 50 --reference ROW-{self.phase}-1")
+            entries = ["participant,amount", f"{BUYER},-500", f"{SELLER},-500", f"{fund},1000"]
+            self.apply_file("post-entries", entries, f"--reference FEES-{self.phase}")
+        self.apply_action(f"reverse-payment-to {SELLER} 20 --reference ROW-{self.phase}-2")
+        self.apply_action(f"transfer {fund} {BUYER} 30 --reference COVER-{self.phase} --to-cycle {cycle}")
+        self.apply_action(f"transfer {SELLER} {fund} 30 --reference TAKE-{self.phase} --from-cycle {cycle}")
+        self.apply_action(f"payment-from {BUYER} 12 --reference PLAIN-{self.phase}-O")
+        self.apply_action(f"payment-from {BUYER} 12 --reference PLAIN-{self.phase}-0 --allow-similar-reference")
+
+    def record_bookings(self) -> None:
+        lookup = f"trade --dir net --as {BUYER} --buyer {BUYER} --seller {SELLER}"
+        for index in (20, 21):
+            self.print_command(f"{lookup} --receipt {self.phase}-{index}.json {self.phase}-agent-{index}")
+        for _ in range(2):
+            self.apply_action(f"cancel-trade {self.phase}-20.json")
+        self.apply_action(f"cancel-trade {self.phase}-21.json --replacement-id {self.phase}-new --price-per-mwh 70.55")
+        self.apply_action(f"suspend {SELLER}")
+        rows = [self.format_row(f"close-{n}", 4 * n, f"60,{1 + 900 * n},10", f"fund-{self.phase}") for n in range(2)]
+        (self.directory / "close-out.csv").write_text("\n".join([HEADER, *rows, ""]))
+        name = f"close-out-{self.phase}.json"
+        self.print_command(f"close-out --dir net --as operator-0 --participant {SELLER} --output {name} close-out.csv")
+        for signer in ("operator-0", "operator-1"):
+            self.print_command(f"transaction sign --dir net --as {signer} {name}")
+        self.print_command(f"transaction submit --dir net --receipts receipts {name}")
+        self.apply_action(f"reinstate {SELLER}")
+
     def record_node_change(self) -> None:
         added, removed = f"validator-{4 + self.phase}", f"validator-{self.phase}"
         self.require_command(f"devnet change --dir net --add {added} --remove {removed}")
@@ -167,7 +234,8 @@ class Recorder:
     def record_outages(self) -> None:
         """Passes the first gate and extends it in the hold, and then passes its retention."""
         row = self.format_row
-        self.restart_nodes(self.executable, 3_600)
+        self.restart_nodes(self.executable, 2_700)
+        self.restart_nodes(self.executable, 900)
         times = f"--first-delivery {self.format_delivery(0)} --closes-at {self.format_delivery(4)}"
         self.apply_action(f"extend-gate {times}")
         self.submit_rows(SELLER, [row("open-6")])
@@ -177,7 +245,8 @@ class Recorder:
         rows = [row("agent-0", 40), row("agent-5", 60), row("agent-10", 60), row("open-2", 43)]
         self.submit_rows(AGENT, rows)
         self.submit_rows(BUYER, [row(f"many-{n}", 50) for n in (0, OVERFLOW_COUNT - 1)])
-        self.restart_nodes(self.executable, 8 * 86_400)
+        for outage_s in (7 * 86_400 - 2 * 3_600, 900, 86_400):
+            self.restart_nodes(self.executable, outage_s)
         time.sleep(11)
 
     def record_phase(self) -> None:
@@ -186,6 +255,9 @@ class Recorder:
         self.record_administration()
         self.record_payments()
         self.record_overflow()
+        self.record_exposure()
+        self.record_cycles()
+        self.record_bookings()
         self.record_node_change()
         self.record_outages()
         self.phase += 1

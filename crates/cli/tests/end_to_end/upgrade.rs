@@ -158,6 +158,11 @@ fn recorded_chain_of_rules_version_3_replays() {
 }
 
 #[test]
+fn recorded_chain_of_rules_version_4_replays() {
+    replay_recorded_chain("chain-rules-4");
+}
+
+#[test]
 fn recorded_chain_upgraded_from_rules_version_1_to_3_replays() {
     replay_recorded_chain("chain-rules-1-2-3");
 }
