@@ -289,7 +289,9 @@ fn lost_node_with_blocks_of_an_abandoned_release_returns_to_the_installed_binary
     workspace.stage_binary("hinterland-next", "validator-0");
     workspace.schedule_release("");
     let marker = workspace.get_node("producer-2").data_directory.join("release");
-    wait_for_value("a block of the release", || marker.exists().then_some(()));
+    wait_for_value("a block of the release", || {
+        (fs::read_to_string(&marker).ok()?.trim() == NEXT_RELEASE.to_string()).then_some(())
+    });
     workspace.run_command("devnet down --dir net", 0);
 
     copy_directory("net/data/producer-2", "backup/producer-2");

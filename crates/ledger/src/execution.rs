@@ -72,7 +72,8 @@ pub(crate) fn reproduce_block(
     source: &OutcomeSource,
     min_parallel_size: usize,
 ) -> Result<Execution, InvalidBlock> {
-    let mut rules_version = find_release_rules(chain, parent)?.unwrap_or(parent.rules.version);
+    let release_rules = find_release_rules(chain, parent)?;
+    let mut rules_version = release_rules.unwrap_or(parent.rules.version);
     loop {
         let result = execute_block(
             chain,
@@ -84,7 +85,7 @@ pub(crate) fn reproduce_block(
             min_parallel_size,
         )
         .and_then(|execution| check_header(block.header(), &execution.header).map(|()| execution));
-        match rules_version.get_next() {
+        match rules_version.get_next().filter(|_| release_rules.is_none()) {
             Some(next_version) if result.is_err() => rules_version = next_version,
             _ => return result,
         }

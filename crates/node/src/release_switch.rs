@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_api::Api;
-use hinterland_types::{Chain, Height, Release};
+use hinterland_types::{Chain, Height, Release, RulesVersion};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -59,6 +59,23 @@ impl ReleaseSwitch {
             chain.iter_epochs().rev().take_while(|c| c.release() == chain.release());
         let first_epoch = earlier_epochs.last().expect("the epoch of chain is among them");
         self.api.wait_for_height(first_epoch.start_block().height.next()).await;
+        self.store_marker().await;
+    }
+
+    /// A new chain, and one whose nodes have restarted together, reach this binary's rules without a release.
+    async fn mark_data_without_release(&self) {
+        let mut height = Height(1);
+        loop {
+            let view = self.api.wait_for_height(height).await;
+            if view.rules_version() == RulesVersion::LATEST {
+                break;
+            }
+            height = view.block().height.next();
+        }
+        self.store_marker().await;
+    }
+
+    async fn store_marker(&self) {
         let directory = self.data_directory.clone();
         if let Ok(Err(cause)) =
             tokio::task::spawn_blocking(move || store_data_release(&directory)).await
@@ -72,7 +89,7 @@ impl ReleaseSwitch {
         if is_undone && Predecessor::find().is_some() {
             return self.inbox.push_failure(undo_release(&self.data_directory));
         }
-        let Some(release) = release else { return };
+        let Some(release) = release else { return self.mark_data_without_release().await };
         let last_height = chain.start_block().height;
         tracing::info!(%release, %last_height, "switching to the release of the epoch");
         if timeout(LAST_BLOCK_TIMEOUT, self.api.wait_for_height(last_height)).await.is_ok() {

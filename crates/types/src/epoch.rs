@@ -171,8 +171,8 @@ impl Chain {
     pub fn check_node_change(&self, change: &NodeChange) -> Result<(), NodeChangeError> {
         self.apply_node_change(change)?;
         self.check_retired_keys(change)?;
-        let rules_version =
-            self.release().map_or(RulesVersion::WITHOUT_RELEASE as u32, |own| own.rules_version);
+        // Before the first release, only the state has the version. No earlier one knows releases.
+        let rules_version = self.release().map_or(RulesVersion::V4 as u32, |own| own.rules_version);
         if let Some(release) = change.release.filter(|next| next.rules_version < rules_version) {
             return Err(NodeChangeError::EarlierRules { release, rules_version });
         }

@@ -35,8 +35,13 @@ impl Release {
     /// The release of this binary.
     pub const OWN: Self = Self {
         rules_version: RulesVersion::LATEST as u32,
-        protocol_version: 9 + cfg!(feature = "next-release") as u32,
+        protocol_version: 10 + cfg!(feature = "next-release") as u32,
     };
+
+    /// Returns whether the release may follow a block of `rules_version`.
+    pub fn may_follow_rules(self, rules_version: RulesVersion) -> bool {
+        self.rules_version >= rules_version as u32
+    }
 }
 
 impl std::str::FromStr for Release {

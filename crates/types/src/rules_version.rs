@@ -19,19 +19,21 @@ pub enum RulesVersion {
     V3 = 3,
     #[display("4")]
     V4 = 4,
-    #[cfg(feature = "next-release")]
     #[display("5")]
     V5 = 5,
+    #[cfg(feature = "next-release")]
+    #[display("6")]
+    V6 = 6,
 }
 
 impl RulesVersion {
     /// The version of the blocks that producers build until the chain activates a [`crate::Release`].
-    pub const WITHOUT_RELEASE: Self = Self::V4;
+    pub const WITHOUT_RELEASE: Self = Self::V5;
     /// The version of this binary's release.
     #[cfg(not(feature = "next-release"))]
-    pub const LATEST: Self = Self::V4;
-    #[cfg(feature = "next-release")]
     pub const LATEST: Self = Self::V5;
+    #[cfg(feature = "next-release")]
+    pub const LATEST: Self = Self::V6;
 
     /// Returns `None` for a version that this binary does not have.
     pub fn from_number(number: u32) -> Option<Self> {

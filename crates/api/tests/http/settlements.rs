@@ -133,6 +133,8 @@ async fn absent_block_fails_a_page_until_it_is_declared_lost() {
 #[tokio::test]
 async fn heads_and_settlements_match_the_published_vectors() {
     let mut server = TestServer::start().await;
+    // The published `state_root` commits to this version.
+    server.ledger.set_build_version(RulesVersion::V4);
     let chain = server.fixture.chain.clone();
     let first_delivery = server.fixture.create_trade("t", 0, 1).delivery_start;
     for day in 0..9 {

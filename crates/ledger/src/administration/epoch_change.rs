@@ -41,7 +41,9 @@ impl Transition<'_> {
     pub fn change_nodes(&mut self, change: &NodeChange, expires_at: DateTime) -> ActionResult {
         require(self.governance.node_change.is_none(), Outcome::InvalidNodeChange)?;
         if self.rules.has_pending_changes {
-            require(self.chain.check_node_change(change).is_ok(), Outcome::InvalidNodeChange)?;
+            let is_valid = self.chain.check_node_change(change).is_ok()
+                && change.release.is_none_or(|next| next.may_follow_rules(self.rules.version));
+            require(is_valid, Outcome::InvalidNodeChange)?;
             let pending = PendingChange { change: change.clone(), expires_at };
             self.governance.pending_change = Some(Arc::new(pending));
         } else {

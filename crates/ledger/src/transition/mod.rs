@@ -138,7 +138,10 @@ impl<'a> Transition<'a> {
                 directory: Cow::Borrowed(parent.directory.state()),
                 setting_overrides: Cow::Borrowed(parent.directory.overrides()),
                 lost_blocks: parent.lost_blocks.clone(),
-                pending_change: parent.pending_change.clone(),
+                // A common restart can raise the version above that of a pending release.
+                pending_change: parent.pending_change.clone().filter(|pending| {
+                    pending.change.release.is_none_or(|next| next.may_follow_rules(rules.version))
+                }),
                 node_change: None,
             },
             reference_forms: FormCache::default(),

@@ -277,3 +277,29 @@ fn release_needs_every_node_but_the_absent_ones_and_fixes_the_rules_until_a_rest
     set_chain(&mut harness, restored);
     assert_eq!(harness.append_block(5, &[]).view.rules_version(), RulesVersion::WITHOUT_RELEASE);
 }
+
+fn create_release_change(rules_version: u32) -> NodeChange {
+    let release = Release { rules_version, protocol_version: 9 };
+    NodeChange { release: Some(release), ..NodeChange::default() }
+}
+
+#[test]
+fn release_of_version_4_can_follow_only_a_block_of_that_version() {
+    let mut harness = Harness::default();
+    let actions = [AdminAction::ChangeNodes(create_release_change(4))];
+    harness.producer.set_build_version(RulesVersion::V4);
+    assert_eq!(harness.submit_actions(1, &actions), [TransactionOutcome::Applied]);
+    assert!(harness.get_view().find_pending_change(&harness.fixture.chain).is_some());
+    harness.producer.set_build_version(RulesVersion::V5);
+    assert_eq!(harness.submit_actions(2, &actions), [TransactionOutcome::InvalidNodeChange]);
+    assert!(harness.get_view().find_pending_change(&harness.fixture.chain).is_none());
+}
+
+#[test]
+fn release_of_version_5_starts_that_version_on_a_chain_of_version_4() {
+    let mut harness = Harness::default();
+    harness.producer.set_build_version(RulesVersion::V4);
+    apply_change(&mut harness, 1, &create_release_change(5));
+    assert_eq!(harness.get_view().rules_version(), RulesVersion::V4);
+    assert_eq!(harness.append_block(5, &[]).view.rules_version(), RulesVersion::V5);
+}
