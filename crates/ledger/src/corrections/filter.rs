@@ -25,6 +25,7 @@ const WORD_BITS: usize = u64::BITS as usize;
 pub(super) struct IdentityFilter {
     /// The length is a power of two.
     words: Vec<AtomicU64>,
+    /// It may lag behind `words` while another thread inserts, so no lookup depends on it.
     identity_count: AtomicUsize,
     /// The seed is random because participants can choose bits of a digest.
     hasher: RandomState,
@@ -61,10 +62,8 @@ impl IdentityFilter {
     /// Returns false only if no key of the identity of `key` has been inserted.
     #[inline]
     pub fn may_contain_key(&self, key: u128) -> bool {
-        self.identity_count.load(Relaxed) > 0 && {
-            let (word, mask) = self.locate_key(key);
-            word.load(Relaxed) & mask == mask
-        }
+        let (word, mask) = self.locate_key(key);
+        word.load(Relaxed) & mask == mask
     }
 
     fn has_capacity(&self) -> bool {
@@ -85,5 +84,20 @@ impl CorrectionFilter {
     pub fn derive_child_filter(&self) -> Self {
         let filter = self.0.get().filter(|filter| filter.has_capacity());
         filter.map(|filter| Self(filter.clone().into())).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inserted_key_is_found_while_another_thread_has_set_its_bits_and_not_counted_it() {
+        let filter = IdentityFilter::from_trie(&Trie::EMPTY);
+        let key = 7 << IDENTITY_SHIFT;
+        let (word, mask) = filter.locate_key(key);
+        word.fetch_or(mask, Relaxed);
+        filter.insert_key(key);
+        assert!(filter.may_contain_key(key));
     }
 }
