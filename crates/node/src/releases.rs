@@ -4,8 +4,8 @@
 //! prints the binary's release.
 
 use std::ffi::OsString;
-use std::fs::{self, File};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -23,6 +23,9 @@ const PREDECESSOR_VARIABLE: &str = "_HINTERLAND_PREDECESSOR";
 const INSTALLED_VARIABLE: &str = "_HINTERLAND_INSTALLED_BINARY";
 /// Names the latest release that has stored a final block in the data directory.
 const MARKER_FILE_NAME: &str = "release";
+/// Only the owner may change a staged binary or its directory, whatever the umask and the mode of the
+/// source are. The nodes may run as another user.
+const STAGED_MODE: u32 = 0o755;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A check is repeated after this time, because the configuration may have changed.
 const CHECK_LIFETIME: Duration = Duration::from_secs(30);
@@ -71,15 +74,20 @@ impl ReleaseDirectory {
         let directory = path.parent().expect("the path has the release's directory");
         let temporary_path = path.with_added_extension(format!("{}.tmp", std::process::id()));
         let copy_binary = || {
-            fs::create_dir_all(directory)?;
-            fs::copy(binary, &temporary_path)?;
-            // The nodes may run as another user, whatever the umask of this one is.
-            for path in [directory, &self.0, &temporary_path] {
-                let mode = fs::metadata(path)?.mode();
-                if mode & 0o555 != 0o555 {
-                    fs::set_permissions(path, fs::Permissions::from_mode(mode | 0o555))?;
-                }
+            DirBuilder::new().recursive(true).mode(STAGED_MODE).create(directory)?;
+            check_write_permission(&self.0)?;
+            let mode = fs::metadata(&self.0)?.mode();
+            if mode & 0o555 != 0o555 {
+                fs::set_permissions(&self.0, Permissions::from_mode(mode | 0o555))?;
             }
+            fs::set_permissions(directory, Permissions::from_mode(STAGED_MODE))?;
+            let _ = fs::remove_file(&temporary_path);
+            let mut file =
+                File::options().write(true).create_new(true).mode(0o700).open(&temporary_path)?;
+            io::copy(&mut File::open(binary)?, &mut file)?;
+            file.set_permissions(Permissions::from_mode(STAGED_MODE))?;
+            // A node cannot execute a file that is open for writing.
+            drop(file);
             commit_file(&File::open(&temporary_path)?, &temporary_path, &path)?;
             sync_parent(directory)?;
             sync_parent(&self.0)
@@ -110,6 +118,15 @@ impl ReleaseDirectory {
         }
         Err(NodeError::StagedBinary { cause: command.exec(), path })
     }
+}
+
+/// Fails if every user may write to `path`, and so could choose the code that a node executes.
+fn check_write_permission(path: &Path) -> io::Result<()> {
+    if fs::metadata(path)?.mode() & 0o002 != 0 {
+        let message = format!("every user may write to {0}; run `chmod o-w {0}`", path.display());
+        return Err(io::Error::other(message));
+    }
+    Ok(())
 }
 
 /// Reopens the data directory to earlier releases, because a restore has undone this one and its blocks are
@@ -173,6 +190,8 @@ impl StagedCheck {
         let path = directory.get_binary_path(release);
         let metadata = (tokio::fs::metadata(&path).await)
             .map_err(|error| format!("{release} is not staged: {}: {error}", path.display()))?;
+        let mut paths = path.ancestors().take(3);
+        paths.try_for_each(check_write_permission).map_err(|error| error.to_string())?;
         let version = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
         if self
             .0
@@ -213,4 +232,28 @@ pub(crate) fn store_data_release(data_directory: &Path) -> io::Result<()> {
     let temporary_path = path.with_added_extension("tmp");
     fs::write(&temporary_path, format!("{}\n", Release::OWN))?;
     commit_file(&File::open(&temporary_path)?, &temporary_path, &path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_owner_can_change_a_staged_binary_and_its_directories() {
+        let root = tempfile::tempdir().unwrap();
+        let releases = ReleaseDirectory(root.path().join("releases"));
+        let binary = root.path().join("hinterland-next");
+        fs::write(&binary, "content").unwrap();
+        for mode in [0o777, 0o700] {
+            fs::set_permissions(&binary, Permissions::from_mode(mode)).unwrap();
+            let path = releases.stage_binary(&binary, Release::OWN).unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), "content");
+            for path in path.ancestors().take(3) {
+                assert_eq!(fs::metadata(path).unwrap().mode() & 0o777, 0o755, "{path:?}");
+            }
+        }
+        fs::set_permissions(&releases.0, Permissions::from_mode(0o777)).unwrap();
+        let error = releases.stage_binary(&binary, Release::OWN).unwrap_err();
+        assert!(format!("{error:?}").contains("every user may write to"), "{error:?}");
+    }
 }
