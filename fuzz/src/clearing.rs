@@ -70,6 +70,9 @@ pub fn create_valid_actions() -> Vec<AdminAction> {
         amount,
         reference: reference.clone(),
         cycle: Some(cycle),
+        other_references: vec![reference.clone()],
+        booking_date: Some(DeliveryDay(22_000)),
+        allow_similar_reference: true,
     };
     let change = NodeChange::new(Epoch(0), vec![NodeId::new(Role::Producer, 2)], Vec::new());
     vec![

@@ -113,6 +113,9 @@ fn create_row(
         amount: transaction.amount,
         reference: reference.parse().map_err(|error| format!("AcctSvcrRef: {error}"))?,
         cycle: Some(cycle),
+        other_references: Vec::new(),
+        booking_date: None,
+        allow_similar_reference: false,
     };
     row.check_values().map(|()| row).map_err(|error| error.to_string())
 }

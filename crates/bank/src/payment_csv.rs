@@ -38,6 +38,9 @@ pub fn parse_payments(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec<
             "reference {reference:?} is in scientific notation, so a spreadsheet may have rounded it"
         );
         let row = PaymentRow {
+            other_references: Vec::new(),
+            booking_date: None,
+            allow_similar_reference: false,
             participant: participant.parse().context("participant")?,
             direction: match normalize_name(direction).as_str() {
                 "from_participant" | "from" => PaymentDirection::FromParticipant,

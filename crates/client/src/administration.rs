@@ -26,13 +26,6 @@ const READ_ROLES: [Role; 3] = [Role::Validator, Role::Archive, Role::Producer];
 
 type SubmissionResult = Result<TransactionReceipt, TransactionFailure>;
 
-/// What the nodes do with a payment whose reference only looks like that of an earlier one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum SimilarReference {
-    Refuse,
-    Allow,
-}
-
 impl ChainReader {
     /// Like [`ChainReader::new`], but checks a key against the current directory, so it also
     /// accepts a member that was added, or whose key was rotated, after genesis.
@@ -134,19 +127,10 @@ impl ChainReader {
     /// A transaction that has executed gets its original result, so a retry is always safe.
     ///
     /// The nodes refuse a payment whose reference looks like that of an earlier payment with the
-    /// same participant, direction and amount.
+    /// same participant, direction and amount, unless its row has `allow_similar_reference`.
     pub async fn submit_transaction(
         &self,
         signed: &SignedTransaction,
-    ) -> Result<TransactionReceipt, TransactionFailure> {
-        self.submit_transaction_with(signed, SimilarReference::Refuse).await
-    }
-
-    /// Like [`ChainReader::submit_transaction`], with the choice to record such a payment.
-    pub async fn submit_transaction_with(
-        &self,
-        signed: &SignedTransaction,
-        similar_reference: SimilarReference,
     ) -> Result<TransactionReceipt, TransactionFailure> {
         let transaction = &signed.transaction;
         if self.chain().trust_file().is_some() {
@@ -159,21 +143,19 @@ impl ChainReader {
         {
             return result;
         }
-        let mut result = self.check_transaction(signed, similar_reference).await?;
-        let is_new_payment =
-            result.is_none() && transaction.action.iter_payments().next().is_some();
+        let mut result = self.check_transaction(signed).await?;
+        let is_new_payment = result.is_none() && !transaction.action.list_payments().is_empty();
         if is_new_payment || matches!(result, Some(Err(_))) {
             // The validators may lack a change, or a similar payment, that is already final.
             self.synchronize_height().await?;
-            result = self.check_transaction(signed, similar_reference).await?;
+            result = self.check_transaction(signed).await?;
         }
         match result {
             Some(Ok(receipt)) => return Ok(receipt),
             Some(refusal) => return self.find_final_result(transaction).await?.unwrap_or(refusal),
             None => {}
         }
-        let submit = async |node| match self.request_receipt(node, signed, similar_reference).await
-        {
+        let submit = async |node| match self.request_receipt(node, signed).await {
             // The producer may lack the block of the result, or the transaction may have expired.
             Err(NodeError::Refused(error))
                 if matches!(
@@ -225,9 +207,8 @@ impl ChainReader {
     async fn check_transaction(
         &self,
         signed: &SignedTransaction,
-        similar_reference: SimilarReference,
     ) -> Result<Option<SubmissionResult>, ReadError> {
-        let check = async |node| match self.request_receipt(node, signed, similar_reference).await {
+        let check = async |node| match self.request_receipt(node, signed).await {
             Err(NodeError::Refused(error)) if error.code == ErrorCode::NotProducer => {
                 // The producers may have changed. Without these proofs, a failed round reveals that.
                 let _ = self.fetch_epochs(node).await;
@@ -252,7 +233,7 @@ impl ChainReader {
     ) -> Result<Option<EarlierPayment>, ReadError> {
         let answers = Mutex::new(QuorumRead::new(Quorum::with_honest_validator(&self.chain())));
         let query = async |node| {
-            let response = self.post_transaction(node, signed, SimilarReference::Refuse).await?;
+            let response = self.post_transaction(node, signed).await?;
             let payment = response.earlier_payment;
             let mut answers = answers.lock().expect("no holder of the lock panics");
             answers.record_answer(node, payment.clone());
@@ -272,9 +253,8 @@ impl ChainReader {
         &self,
         node: NodeId,
         signed: &SignedTransaction,
-        similar_reference: SimilarReference,
     ) -> Result<TransactionReceipt, NodeError> {
-        let response = self.post_transaction(node, signed, similar_reference).await?;
+        let response = self.post_transaction(node, signed).await?;
         Ok(self.create_receipt(&signed.transaction, response)?)
     }
 
@@ -282,13 +262,9 @@ impl ChainReader {
         &self,
         node: NodeId,
         signed: &SignedTransaction,
-        similar_reference: SimilarReference,
     ) -> Result<TransactionResponse, NodeError> {
         let min_height = self.get_verified_height();
-        let mut path = format!("{TRANSACTIONS_PATH}?min_height={min_height}");
-        if similar_reference == SimilarReference::Allow {
-            path.push_str("&allow_similar_reference=true");
-        }
+        let path = format!("{TRANSACTIONS_PATH}?min_height={min_height}");
         let json = Bytes::from(serde_json::to_vec(signed).expect("the request is JSON"));
         let body = self.transport().send_request(node, &path, None, Payload::Json(json)).await?;
         let bytes = read_body(body, MAX_PROOF_BYTES).await?;

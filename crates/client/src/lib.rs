@@ -30,7 +30,6 @@ mod refusals;
 mod transport;
 mod trust_store;
 
-pub use administration::SimilarReference;
 pub use client::*;
 pub use connector::list_connection_failures;
 pub use delivery::Updates;

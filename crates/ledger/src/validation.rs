@@ -3,8 +3,8 @@
 use foldhash::{HashMap, HashSet};
 use hinterland_types::{
     AdminAction, Authority, Batch, BatchError, BlockHeader, BlockResults, Chain, MAX_BLOCK_BYTES,
-    MAX_ROW_COUNT, ProducerIndex, ReferenceMatching, Rules, RulesVersion, Slot, Transaction,
-    check_payment_reference,
+    MAX_ROW_COUNT, PaymentRow, ProducerIndex, ReferenceMatching, Rules, RulesVersion, Slot,
+    Transaction, check_payment_reference,
 };
 
 use crate::records::get_transaction_key;
@@ -140,6 +140,9 @@ impl State {
     ) -> Result<(), InvalidBlock> {
         let is_supported = match action {
             AdminAction::DeclareLostBlocks(_) => rules.has_lost_blocks,
+            _ if action.get_payment_rows().iter().any(PaymentRow::has_extension) => {
+                rules.has_payment_extensions
+            }
             _ if action.is_clearing() => rules.has_clearing,
             AdminAction::ChangeNodes(change) if change.has_extension() => rules.has_pending_changes,
             AdminAction::ActivateChange { .. } | AdminAction::CancelChange { .. } => {

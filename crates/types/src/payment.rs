@@ -89,12 +89,6 @@ impl AdminAction {
             _ => None,
         }
     }
-
-    /// Iterates over the payments of `record_payment` and `record_payments`.
-    pub fn iter_payments(&self) -> impl Iterator<Item = (PaymentTerms, &PaymentReference)> {
-        let rows = self.get_payment_rows().iter().map(|row| (row.get_terms(), &row.reference));
-        self.as_payment().into_iter().chain(rows)
-    }
 }
 
 pub(crate) fn check_payment_amount(amount: Amount) -> Result<(), TransactionError> {

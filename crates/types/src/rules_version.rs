@@ -48,7 +48,8 @@ impl RulesVersion {
     /// The features of a released version never change, because its stored blocks must keep their
     /// outcomes and roots.
     pub fn get_rules(self) -> Rules {
-        let [from_v2, from_v3, from_v4] = [Self::V2, Self::V3, Self::V4].map(|first| self >= first);
+        let [from_v2, from_v3, from_v4, from_v5] =
+            [Self::V2, Self::V3, Self::V4, Self::V5].map(|first| self >= first);
         Rules {
             version: self,
             has_intents: from_v2,
@@ -70,6 +71,7 @@ impl RulesVersion {
             has_lost_blocks: from_v4,
             has_clearing: from_v4,
             has_pending_changes: from_v4,
+            has_payment_extensions: from_v5,
             min_quota_pool_units: match self {
                 Self::V1 => None,
                 Self::V2 => Some(750_000),
@@ -127,6 +129,9 @@ pub struct Rules {
     pub has_clearing: bool,
     /// A change of the nodes ends the epoch only once its nodes are ready, and can name a release.
     pub has_pending_changes: bool,
+    /// A payment row can have further references and a booking date. A reference that looks like that
+    /// of an equal payment is a duplicate, unless its row allows it.
+    pub has_payment_extensions: bool,
     /// The least size of the common pool of pending confirmations. `None` leaves `pending_quota` as
     /// the only limit.
     pub min_quota_pool_units: Option<u64>,

@@ -25,10 +25,10 @@ const EXPIRY_GRANULARITY_MS: u64 = 10_000;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct TransactionQuery {
-    /// Whether to accept a payment whose reference looks like that of an earlier, equal payment.
-    #[serde(default)]
-    #[param(required = false)]
-    allow_similar_reference: bool,
+    /// Has no effect, because only the signers can allow a look-alike reference.
+    #[serde(default, rename = "allow_similar_reference")]
+    #[param(rename = "allow_similar_reference", required = false)]
+    _allow_similar_reference: bool,
     /// Every route has this parameter.
     #[serde(default)]
     #[param(ignore)]
@@ -60,9 +60,7 @@ pub async fn submit_transaction(
         admit_transaction(transaction).await?;
         check_action(&view, &transaction.action)?;
         check_cancelled_trade(&state, &view, &transaction.action).await?;
-        if !query.allow_similar_reference {
-            check_similar_payment(&view, &transaction.action)?;
-        }
+        check_similar_payment(&view, &transaction.action)?;
         match state.submit_batch(Arc::new(batch)).await {
             // An earlier submission may be in a block that has yet to become final.
             Err(error)
@@ -89,12 +87,13 @@ pub async fn submit_transaction(
     })??;
     let mut response = prove_result(&state, transaction_id, location, view.block().height).await?;
     if response.result.outcome == TransactionOutcome::DuplicateReference
-        && let Some((_, reference)) = transaction.action.as_payment()
+        && let Some((terms, reference)) = transaction.action.as_payment()
         && has_valid_signature(&signed, &view, |signer| {
             view.directory().find_signing_key(Authority::Operators, signer)
         })
     {
-        response.earlier_payment = view.find_duplicated_payment(reference);
+        response.earlier_payment = (view.find_duplicated_payment(reference))
+            .or_else(|| view.find_similar_payment(terms, reference));
     }
     Ok(response)
 }
@@ -176,15 +175,20 @@ async fn check_cancelled_trade(
     Ok(())
 }
 
-/// Refuses a payment that is probably an earlier one with a mistyped reference.
+/// Refuses a payment that is probably an earlier one with a mistyped reference. The ledger would too, but
+/// its outcome does not name the remedy.
 fn check_similar_payment(view: &LedgerView, action: &AdminAction) -> ApiResult<()> {
-    let similar = action.iter_payments().find_map(|(terms, reference)| {
-        Some((reference, view.find_similar_payment(terms, reference)?))
-    });
+    let rows = action.list_payments();
+    let similar = (rows.iter())
+        .filter(|row| !row.allow_similar_reference && view.find_recorded_payment(row).is_none())
+        .flat_map(|row| row.iter_references().map(|reference| (row.get_terms(), reference)))
+        .find_map(|(terms, reference)| {
+            Some((reference, view.find_similar_payment(terms, reference)?))
+        });
     let Some((reference, earlier)) = similar else { return Ok(()) };
     let message = format_args!(
-        "reference {:?} looks like that of {earlier}. If these are two payments, submit it with \
-         --allow-similar-reference, or with the query parameter allow_similar_reference=true",
+        "reference {:?} looks like that of {earlier}. If these are two payments, propose it again \
+         with --allow-similar-reference, or as a row with \"allow_similar_reference\": true",
         reference.as_str()
     );
     Err(ApiError::new(ErrorCode::InvalidTransaction, message))

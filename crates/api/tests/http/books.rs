@@ -17,6 +17,9 @@ fn close_cycle(server: &mut TestServer) -> Arc<Block> {
         amount: "50".parse().unwrap(),
         reference: "B1".parse().unwrap(),
         cycle: Some(cycle),
+        other_references: Vec::new(),
+        booking_date: None,
+        allow_similar_reference: false,
     };
     let actions = [
         AdminAction::CloseCycle { cycle, value_date: DeliveryDay(22_000) },

@@ -182,7 +182,7 @@ async fn the_signature_of_a_removed_operator_does_not_void_those_of_the_others()
 }
 
 #[tokio::test]
-async fn reference_must_be_ascii_and_a_look_alike_needs_the_parameter() {
+async fn reference_must_be_ascii_and_a_look_alike_needs_the_signed_override() {
     let mut server = TestServer::start().await;
     server.apply_action(create_referenced_payment("BANK-10"));
     let [non_ascii, similar] = ["B\u{410}NK-10", "BANK-1O"].map(|reference| {
@@ -191,10 +191,14 @@ async fn reference_must_be_ascii_and_a_look_alike_needs_the_parameter() {
     });
     let path = format!("{PATH}?allow_similar_reference=true");
     server.post(&path, "", non_ascii).await.assert_error(400, "invalid_transaction", "U+0410");
-    let answer = server.post(PATH, "", similar.clone()).await;
-    answer.assert_error(400, "invalid_transaction", "with reference \"BANK-10\"");
+    for path in [PATH, &path] {
+        let answer = server.post(path, "", similar.clone()).await;
+        answer.assert_error(400, "invalid_transaction", "with reference \"BANK-10\"");
+    }
     assert!(server.accepted_batches.is_empty());
-    let answer = server.post(&path, "", similar);
+    let action = create_referenced_payment("BANK-1O").allow_similar_references();
+    let allowed = to_value(server.fixture.sign_transaction(action, Slot(0))).unwrap();
+    let answer = server.post(PATH, "", allowed);
     let batch = server.accepted_batches.recv().await.unwrap();
     server.finalize_block(&[batch]);
     let outcome = answer.await.parse::<TransactionResponse>().result.outcome;

@@ -49,7 +49,7 @@ fn format_unmatched_csv(text: &str) -> String {
 
 /// Describes each transaction's payment, or else why it has none.
 fn import_statement(text: &str) -> Vec<String> {
-    let describe_row = |PaymentRow { participant, direction, amount, reference, cycle }| {
+    let describe_row = |PaymentRow { participant, direction, amount, reference, cycle, .. }| {
         format!(
             "{direction} {participant} {} {reference} {}",
             format_amount(amount),
@@ -261,6 +261,9 @@ fn rows_are_split_at_both_limits_of_an_action() {
             amount: CENT,
             reference: "r".repeat(reference_length).parse().unwrap(),
             cycle: Some(parse_name(&"c".repeat(28))),
+            other_references: Vec::new(),
+            booking_date: None,
+            allow_similar_reference: false,
         };
         let actions = split_into_actions(vec![row; 2_500]);
         assert!(actions.iter().all(|action| action.check_values().is_ok()));

@@ -6,7 +6,7 @@ use hinterland_devnet::Devnet;
 use hinterland_types::{AdminAction, NodeChange, NodeId};
 
 use super::status::fetch_latest_epoch;
-use super::transaction::{PaymentOptions, apply_on_devnet};
+use super::transaction::apply_on_devnet;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -48,5 +48,5 @@ pub fn run(Args { dir, additions, removals, rekeyings, mut absent_nodes }: Args)
     tokio::runtime::Runtime::new()?.block_on(fetch_latest_epoch(&reader));
     let change =
         NodeChange { absent_nodes, ..NodeChange::new(reader.chain().epoch(), removals, updates) };
-    apply_on_devnet(&devnet, AdminAction::ChangeNodes(change), PaymentOptions::default())
+    apply_on_devnet(&devnet, AdminAction::ChangeNodes(change))
 }

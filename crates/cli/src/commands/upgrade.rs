@@ -9,7 +9,7 @@ use hinterland_types::{AdminAction, DateTime, Epoch, NodeChange, NodeId, Release
 
 use super::UsageError;
 use super::status::fetch_latest_epoch;
-use super::transaction::{PaymentOptions, apply_on_devnet, write_proposal};
+use super::transaction::{apply_on_devnet, write_proposal};
 use crate::identity::{ChainArgs, TlsArgs};
 use crate::readiness::{NodeRow, ReadinessReport};
 use crate::terminal::{format_cell, print_line};
@@ -137,9 +137,7 @@ fn schedule_release(args: ScheduleArgs) -> Result<()> {
     }
     let action = AdminAction::ChangeNodes(change);
     match (output, chain_args.dir) {
-        (None, Some(directory)) => {
-            apply_on_devnet(&Devnet::open(&directory)?, action, PaymentOptions::default())
-        }
+        (None, Some(directory)) => apply_on_devnet(&Devnet::open(&directory)?, action),
         (output, _) => write_proposal(&chain, action, expires_at, &output.expect("checked above")),
     }
 }

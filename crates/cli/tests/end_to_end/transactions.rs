@@ -82,8 +82,10 @@ fn look_alike_reference_stops_only_an_equal_payment_and_a_duplicate_names_the_ea
     let stderr = apply_payment("utility-000 100 --reference BK7l", 1);
     assert!(names_earlier(&stderr) && stderr.contains("--allow-similar-reference"), "{stderr}");
     apply_payment("utility-001 2500 --reference BK7I", 0);
-    let stderr = apply_payment("utility-001 7 --reference bk71 --allow-similar-reference", 1);
+    let stderr = apply_payment("utility-001 7 --reference bk71", 1);
     assert!(names_earlier(&stderr) && stderr.contains("duplicate_reference"), "{stderr}");
+    let stderr = apply_payment("utility-001 7 --reference bk71 --allow-similar-reference", 1);
+    assert!(stderr.contains("refused 1 rows"), "{stderr}");
     for reference in ["BK\u{202e}17", "BK71\u{1ad0}"] {
         let stderr = apply_payment(&format!("utility-000 100 --reference {reference}"), 2);
         assert!(stderr.contains("printable ASCII"), "{stderr}");
@@ -94,7 +96,11 @@ fn look_alike_reference_stops_only_an_equal_payment_and_a_duplicate_names_the_ea
     [0, 1].into_iter().for_each(|index| workspace.sign_as_operator(index, "a.json"));
     let submission = format!("transaction submit {GENESIS} --receipts out a.json");
     assert!(names_earlier(&workspace.run_command(&submission, 1).stderr));
-    let applied = workspace.run_command(&format!("{submission} --allow-similar-reference"), 0);
+    let proposal = format!("transaction propose {GENESIS} --output b.json {action}");
+    workspace.run_command(&format!("{proposal} --allow-similar-reference"), 0);
+    [0, 1].into_iter().for_each(|index| workspace.sign_as_operator(index, "b.json"));
+    let submission = submission.replace("a.json", "b.json");
+    let applied = workspace.run_command(&submission, 0);
     workspace.wait_for_result(&applied.stdout);
     assert_eq!(workspace.run_command(&submission, 0).stdout, applied.stdout);
     assert_eq!(workspace.read_account("utility-000"), "active 200.00000 1000000000.00000");

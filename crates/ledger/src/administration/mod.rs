@@ -25,7 +25,7 @@ use crate::markers::create_credit_limit_marker;
 use crate::records::Record;
 use crate::transition::{CashAccount, Posting, Transition};
 
-/// An error is the outcome of an action that has changed nothing.
+/// An error is the outcome of an action that has moved no cash and no energy.
 pub(crate) type ActionResult<T = ()> = Result<T, Outcome>;
 
 pub(crate) fn require(condition: bool, refusal: Outcome) -> ActionResult {

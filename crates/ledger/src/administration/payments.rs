@@ -7,7 +7,7 @@ use hinterland_types::{
 };
 
 use super::{ActionResult, require};
-use crate::payments::{PaymentEntry, find_duplicated_payment, get_reference_key};
+use crate::payments::PaymentEntry;
 use crate::transition::Transition;
 
 impl Transition<'_> {
@@ -16,14 +16,7 @@ impl Transition<'_> {
         terms: PaymentTerms,
         reference: &PaymentReference,
     ) -> ActionResult {
-        let PaymentTerms { participant, direction, amount } = terms;
-        let row = PaymentRow {
-            participant,
-            direction,
-            amount,
-            reference: reference.clone(),
-            cycle: None,
-        };
+        let row = PaymentRow::new(terms, reference.clone(), None);
         let (index, cash_change) = self.register_payment(&row)?;
         self.post_cash(index, cash_change);
         Ok(())
@@ -37,11 +30,12 @@ impl Transition<'_> {
     }
 
     fn record_payment_row(&mut self, row: &PaymentRow) -> ActionResult {
-        let earlier = self.payments.find_entry(get_reference_key(&row.reference));
-        let is_repetition = earlier.is_some_and(|earlier| {
-            (earlier.row.get_terms(), earlier.row.cycle) == (row.get_terms(), row.cycle)
-        });
-        require(!is_repetition, Outcome::AlreadyRecorded)?;
+        if let Some((earlier, true)) = self.payments.find_recorded(row)
+            && earlier.row.cycle == row.cycle
+        {
+            self.payments.merge_repetition(earlier.clone(), row);
+            return Err(Outcome::AlreadyRecorded);
+        }
         let (index, cash_change) = self.register_payment(row)?;
         let PaymentRow { direction, amount, reference, cycle, .. } = row.clone();
         self.post_entry(
@@ -55,9 +49,9 @@ impl Transition<'_> {
     /// Decides a payment, and stores it and its effect on an obligation. Returns the participant's
     /// index and the change of its cash balance, which the caller posts.
     fn register_payment(&mut self, row: &PaymentRow) -> ActionResult<(usize, Amount)> {
-        let &PaymentRow { participant, direction, amount, ref reference, cycle } = row;
+        let &PaymentRow { participant, direction, amount, ref reference, cycle, .. } = row;
         let index = self.find_participant_index(participant)?;
-        require(!self.is_duplicate_reference(reference), Outcome::DuplicateReference)?;
+        require(!self.has_duplicate_reference(row), Outcome::DuplicateReference)?;
         let is_receipt = direction == PaymentDirection::FromParticipant;
         let mut obligation_amount = Amount(0);
         if let Some(cycle) = cycle {
@@ -76,7 +70,9 @@ impl Transition<'_> {
             PaymentEntry { height, row: row.clone(), obligation_amount, is_reversed: false };
         let cash_change = entry.get_cash_change();
         if self.rules.reference_matching == ReferenceMatching::NormalizedAscii {
-            self.records.insert_entry(entry.create_terms_record(location));
+            if !self.rules.has_payment_extensions {
+                self.records.insert_entry(entry.create_terms_record(location));
+            }
             self.payments.insert_entry(entry);
         } else {
             self.record_legacy_reference(reference, location);
@@ -90,7 +86,7 @@ impl Transition<'_> {
         reference: &PaymentReference,
     ) -> ActionResult {
         let index = self.find_participant_index(terms.participant)?;
-        let entry = self.payments.find_entry(get_reference_key(reference));
+        let entry = self.payments.find_entry(reference);
         let entry = entry.filter(|entry| entry.row.get_terms() == terms);
         let entry = entry.ok_or(Outcome::UnknownPayment)?.clone();
         require(!entry.is_reversed, Outcome::AlreadyReversed)?;
@@ -105,11 +101,16 @@ impl Transition<'_> {
         Ok(())
     }
 
-    fn is_duplicate_reference(&mut self, reference: &PaymentReference) -> bool {
+    fn has_duplicate_reference(&mut self, row: &PaymentRow) -> bool {
         if self.rules.reference_matching != ReferenceMatching::NormalizedAscii {
-            return self.is_legacy_duplicate(reference);
+            return self.is_legacy_duplicate(&row.reference);
         }
-        find_duplicated_payment(&self.records, &self.payments, &mut self.reference_forms, reference)
-            .is_some()
+        let Self { payments, records, .. } = self;
+        let refuses_similar = self.rules.has_payment_extensions && !row.allow_similar_reference;
+        row.iter_references().any(|reference| {
+            payments.find_duplicated(records, reference).is_some()
+                || (refuses_similar
+                    && payments.find_similar(records, row.get_terms(), reference).is_some())
+        })
     }
 }

@@ -54,7 +54,7 @@ impl Transition<'_> {
                 spellings.iter().any(|spelling| has_record(get_exact_key(spelling)))
                     || has_record(get_canonical_key(text))
             }
-            _ => !list_resembling_payments(&self.records, &mut self.reference_forms, reference)
+            _ => !list_resembling_payments(&self.records, &mut self.payments.forms, reference)
                 .is_empty(),
         }
     }
@@ -70,7 +70,7 @@ impl Transition<'_> {
             ReferenceMatching::Identical => vec![get_exact_key(text)],
             ReferenceMatching::CanonicalForm => vec![get_exact_key(text), get_canonical_key(text)],
             _ => {
-                let mut keys = self.reference_forms.list_edge_keys(text);
+                let mut keys = self.payments.forms.list_edge_keys(text);
                 keys.retain(|&key| self.records.find_entry(key).is_none());
                 keys
             }

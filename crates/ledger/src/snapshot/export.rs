@@ -18,7 +18,7 @@ const TRANSACTION_RECORDS_PER_CHUNK: usize = 25_000;
 const CORRECTIONS_PER_CHUNK: usize = 25_000;
 /// A head is encoded in 60 bytes. A participant's heads stay in one chunk, which holds 190 years.
 const HEADS_PER_CHUNK: usize = 20_000;
-/// A payment is encoded in at most 240 bytes, and so is a cycle.
+/// A payment, each of its other references and a cycle are each encoded in at most 250 bytes.
 const PAYMENTS_PER_CHUNK: usize = 10_000;
 /// An obligation is encoded in at most 70 bytes. A participant's stay in one chunk, which holds
 /// `MAX_CYCLE_COUNT`.
@@ -62,7 +62,7 @@ impl LedgerView {
                 HEADS_PER_CHUNK,
                 write_chunk,
             )?,
-            payments: export_trie(&self.state.payments, PAYMENTS_PER_CHUNK, write_chunk)?,
+            payments: export_trie(self.state.payments.trie(), PAYMENTS_PER_CHUNK, write_chunk)?,
             lost_blocks: self.state.lost_blocks.to_vec(),
             clearing_terms: (*self.state.clearing.terms).clone(),
             books: export_trie(

@@ -13,6 +13,7 @@ use super::{ChunkId, ChunkRoots, IndexChunk, MAX_CHUNK_BYTES, Manifest, Snapshot
 use crate::clearing::BookEntry;
 use crate::day_heads::MemberHeads;
 use crate::member_table::MemberTable;
+use crate::payments::{PaymentEntry, Payments};
 use crate::pending::{GroupEntry, PendingSet};
 use crate::state::{AccountEntry, Accumulator, State, TrieRoots};
 use crate::trie::{Entry, Trie};
@@ -44,6 +45,7 @@ pub struct SnapshotImporter {
     pending: Trie<GroupEntry>,
     member_heads: Trie<MemberHeads>,
     books: Trie<BookEntry>,
+    payments: Trie<PaymentEntry>,
     /// The destination and root of each chunk of the state that is still missing.
     state_chunks: Vec<(Destination, Hash)>,
     indexed_height: Height,
@@ -136,6 +138,7 @@ impl SnapshotImporter {
             pending: Trie::EMPTY,
             member_heads: Trie::EMPTY,
             books: Trie::EMPTY,
+            payments: Trie::EMPTY,
             state_chunks,
             indexed_height,
             missing_chains: chains.filter(|_| indexed_height < header.height).collect(),
@@ -197,7 +200,7 @@ impl SnapshotImporter {
             Destination::Corrections => {
                 prepend_chunk(hasher, &mut self.state.corrections, root, bytes)
             }
-            Destination::Payments => prepend_chunk(hasher, &mut self.state.payments, root, bytes),
+            Destination::Payments => prepend_chunk(hasher, &mut self.payments, root, bytes),
             Destination::Books => prepend_chunk(hasher, &mut self.books, root, bytes),
             Destination::Cycles => {
                 prepend_chunk(hasher, &mut self.state.clearing.cycles, root, bytes)
@@ -234,6 +237,7 @@ impl SnapshotImporter {
         }
         self.state.accounts = MemberTable::from_entries(self.accounts);
         self.state.member_heads = MemberTable::from_entries(self.member_heads.list_entries());
+        self.state.payments = Payments::new(self.payments);
         self.state.pending = PendingSet::new(self.pending);
         let first_undelivered = QuarterHour::containing(self.chain.get_slot_start(self.block.slot));
         let State { clearing, directory, accounts, .. } = &mut self.state;

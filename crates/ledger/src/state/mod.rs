@@ -17,7 +17,7 @@ use crate::corrections::{CorrectionEntry, CorrectionFilter};
 use crate::day_heads::MemberHeads;
 use crate::expiry_hold::ExpiryHold;
 use crate::member_table::MemberTable;
-use crate::payments::PaymentEntry;
+use crate::payments::Payments;
 use crate::pending::PendingSet;
 use crate::records::Record;
 use crate::trie::Trie;
@@ -47,8 +47,7 @@ pub(crate) struct State {
     pub lost_blocks: Arc<[LostBlocks]>,
     /// It stays after it has expired, or a restore has ended its epoch.
     pub pending_change: Option<Arc<PendingChange>>,
-    /// Those from rules version 4.
-    pub payments: Trie<PaymentEntry>,
+    pub payments: Payments,
     pub clearing: ClearingState,
 }
 
@@ -107,7 +106,7 @@ impl State {
             member_heads: MemberTable::default(),
             lost_blocks: Arc::default(),
             pending_change: None,
-            payments: Trie::EMPTY,
+            payments: Payments::new(Trie::EMPTY),
             clearing: ClearingState::default(),
         }
     }
@@ -124,7 +123,7 @@ impl State {
             records: self.records.root(),
             corrections: self.corrections.root(),
             member_heads: self.member_heads.root(),
-            payments: self.payments.root(),
+            payments: self.payments.trie().root(),
             clearing: self.clearing.compute_root(),
         }
     }

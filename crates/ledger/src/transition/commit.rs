@@ -100,7 +100,7 @@ impl Transition<'_> {
             lost_blocks,
             clearing,
             pending_change,
-            payments: self.payments.commit(timestamp.0),
+            payments: self.payments.commit(),
         };
         (state, tree, entries)
     }

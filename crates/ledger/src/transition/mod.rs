@@ -25,8 +25,7 @@ use crate::corrections::CorrectionDraft;
 use crate::cutoffs::Cutoffs;
 use crate::entries::BlockEntries;
 use crate::expiry_hold::ExpiryHold;
-use crate::legacy::FormCache;
-use crate::payments::PaymentEntry;
+use crate::payments::PaymentDraft;
 use crate::pending::PendingDraft;
 use crate::quota::PendingQuota;
 use crate::records::RecordDraft;
@@ -52,12 +51,11 @@ pub(crate) struct Transition<'a> {
     corrections: CorrectionDraft<'a>,
     pub entries: BlockEntries,
     pub records: RecordDraft<'a>,
-    pub payments: TrieDraft<'a, PaymentEntry>,
+    pub payments: PaymentDraft<'a>,
     pub clearing: ClearingDraft<'a>,
     /// That of the transaction that is executing.
     pub transaction_id: TransactionId,
     pub governance: GovernanceDraft<'a>,
-    pub reference_forms: FormCache,
     pub results: ResultDraft,
 }
 
@@ -131,7 +129,7 @@ impl<'a> Transition<'a> {
             corrections: CorrectionDraft::new(parent),
             entries: BlockEntries::with_capacity(capacity),
             records: TrieDraft::new(&parent.records),
-            payments: TrieDraft::new(&parent.payments),
+            payments: PaymentDraft::new(&parent.payments),
             clearing: ClearingDraft::new(chain, parent, slot, rules),
             transaction_id: TransactionId::ZERO,
             governance: GovernanceDraft {
@@ -144,7 +142,6 @@ impl<'a> Transition<'a> {
                 }),
                 node_change: None,
             },
-            reference_forms: FormCache::default(),
             results: ResultDraft {
                 next_location,
                 expired: Vec::new(),

@@ -24,6 +24,7 @@ pub struct Harness {
     pub validator: Ledger,
     pub follower: Ledger,
     pub producer_index: Arc<MemoryIndex>,
+    pub last_header: Option<BlockHeader>,
     next_nonce: AtomicU64,
 }
 
@@ -73,6 +74,7 @@ impl Harness {
             follower: Ledger::new(fixture.chain.clone(), Arc::new(UnreadableIndex)),
             fixture,
             producer_index,
+            last_header: None,
             next_nonce: AtomicU64::new(0),
         }
     }
@@ -148,6 +150,7 @@ impl Harness {
         assert_eq!(replayed.tree.results(), finalization.tree.results());
         self.follower.apply_block(block, finalization.tree.results().clone()).unwrap();
         self.follower.finalize_block(block.id());
+        self.last_header = Some(block.header().clone());
         finalization
     }
 

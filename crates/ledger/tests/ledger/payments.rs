@@ -25,8 +25,9 @@ fn find_similar_reference(
 }
 
 #[test]
-fn only_letter_case_and_spaces_do_not_distinguish_references() {
+fn only_letter_case_and_spaces_do_not_distinguish_references_in_version_4() {
     let mut harness = Harness::default();
+    harness.producer.set_build_version(RulesVersion::V4);
     let references = ["Bank 7-1", "BANK7-1", " b a n k 7 - 1 "];
     let outcomes = submit_payments(&mut harness, 1, &references);
     assert_eq!(outcomes, [Applied, DuplicateReference, DuplicateReference]);
@@ -35,6 +36,26 @@ fn only_letter_case_and_spaces_do_not_distinguish_references() {
     assert_eq!(submit_payments(&mut harness, 3, &distinct), [Applied; 5]);
     assert_eq!(harness.get_balance(0), 6);
     assert_eq!(harness.get_view().clearing_balance(), Amount(-6));
+}
+
+#[test]
+fn look_alike_of_an_equal_payment_is_refused_in_its_own_block_and_after_one_of_version_4() {
+    let mut harness = Harness::default();
+    harness.producer.set_build_version(RulesVersion::V4);
+    assert_eq!(submit_payments(&mut harness, 1, &["OLD-1"]), [Applied]);
+    let allowed = [create_payment(0, FromParticipant, 1, "BANK7I").allow_similar_references()];
+    assert_eq!(harness.submit_actions(2, &allowed), []);
+    harness.reload_validator();
+    harness.producer.set_build_version(RulesVersion::V5);
+    let outcomes = submit_payments(&mut harness, 3, &["BANK71", "BANK7I", "0ld-l", "BANK72"]);
+    assert_eq!(outcomes, [Applied, DuplicateReference, DuplicateReference, Applied]);
+    assert_eq!(
+        harness.submit_actions(4, &[create_payment(0, FromParticipant, 2, "0LD-1")]),
+        [Applied]
+    );
+    assert_eq!(harness.get_balance(0), 5);
+    harness.submit_actions(5, &allowed);
+    assert_eq!(harness.get_balance(0), 6);
 }
 
 #[test]
@@ -123,6 +144,9 @@ fn references_of_every_earlier_version_stay_duplicates() {
         // The state does not know the terms of the earlier payment.
         let terms = PaymentTerms { amount: Amount(5), ..create_terms() };
         assert_eq!(find_similar_reference(&harness, terms, "BANK7I").unwrap(), "Bank71");
-        assert_eq!(submit_payments(&mut harness, 11, &["BANK7I"]), [Applied]);
+        assert_eq!(submit_payments(&mut harness, 11, &["BANK7I"]), [DuplicateReference]);
+        let allowed = create_payment(0, FromParticipant, 1, "BANK7I").allow_similar_references();
+        harness.submit_actions(12, &[allowed]);
+        assert_eq!(harness.get_balance(0), 4);
     }
 }

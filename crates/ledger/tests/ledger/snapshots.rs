@@ -275,3 +275,12 @@ fn a_snapshot_restores_the_effects_and_the_records_of_transactions() {
     let result = import_snapshot(&harness, block.header(), &snapshot);
     assert!(matches!(result, Err(SnapshotError::WrongStateRoot { .. })));
 }
+
+impl Harness {
+    /// Replaces the validator's ledger by an import of its state, which rebuilds all that no root covers.
+    pub fn reload_validator(&mut self) {
+        let header = self.last_header.as_ref().unwrap();
+        let snapshot = export_snapshot(self, (&self.get_view(), header), Height(0));
+        self.validator = import_snapshot(self, header, &snapshot).unwrap();
+    }
+}

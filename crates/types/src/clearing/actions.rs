@@ -8,41 +8,15 @@ use serde::{Deserialize, Serialize};
 use crate::genesis_validation::check_risk_price;
 use crate::payment::check_payment_amount;
 use crate::{
-    AdminAction, Amount, CENT, DeliveryDay, MAX_BATCH_BYTES, MAX_CREDIT_LIMIT, Name,
-    PaymentDirection, PaymentReference, PaymentTerms, RiskPrice, Trade, TransactionError,
-    check_payment_reference, encode,
+    AdminAction, Amount, CENT, DeliveryDay, MAX_BATCH_BYTES, MAX_CREDIT_LIMIT, Name, PaymentRow,
+    RiskPrice, Trade, TransactionError, check_payment_reference, encode,
 };
 
 pub const MAX_ROW_COUNT: usize = 1_000;
 /// It leaves room in a batch for the signatures of all operators.
 pub const MAX_ACTION_BYTES: usize = MAX_BATCH_BYTES - 10 * 1024;
 /// 9999-12-31.
-const MAX_VALUE_DATE: DeliveryDay = DeliveryDay(2_932_896);
-
-/// One payment of `record_payments`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(deny_unknown_fields)]
-pub struct PaymentRow {
-    pub participant: Name,
-    pub direction: PaymentDirection,
-    pub amount: Amount,
-    pub reference: PaymentReference,
-    /// The cycle whose obligation the payment settles. Without one it changes the cash balance.
-    pub cycle: Option<Name>,
-}
-
-impl PaymentRow {
-    pub fn get_terms(&self) -> PaymentTerms {
-        let &Self { participant, direction, amount, .. } = self;
-        PaymentTerms { participant, direction, amount }
-    }
-
-    pub fn check_values(&self) -> Result<(), TransactionError> {
-        check_payment_amount(self.amount).and(check_payment_reference(&self.reference))?;
-        check_cents(self.amount, self.cycle)
-    }
-}
+pub(super) const MAX_DATE: DeliveryDay = DeliveryDay(2_932_896);
 
 /// One row of `post_entries`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -63,7 +37,7 @@ impl TransferRow {
     }
 }
 
-fn check_cents(amount: Amount, cycle: Option<Name>) -> Result<(), TransactionError> {
+pub(super) fn check_cents(amount: Amount, cycle: Option<Name>) -> Result<(), TransactionError> {
     let is_valid = cycle.is_none() || amount.0 % CENT.0 == 0;
     is_valid.then_some(()).ok_or(TransactionError::FractionalCents { amount })
 }
@@ -140,7 +114,7 @@ impl AdminAction {
                 Err(TransactionError::InvalidCollateral { collateral })
             }
             Self::SetRiskPrice(RiskPrice { risk_price, .. }) => Ok(check_risk_price(risk_price)?),
-            Self::CloseCycle { value_date, .. } if value_date > MAX_VALUE_DATE => {
+            Self::CloseCycle { value_date, .. } if value_date > MAX_DATE => {
                 Err(TransactionError::InvalidValueDate { value_date })
             }
             Self::RecordPayments { ref payments } => {

@@ -8,6 +8,7 @@ mod cash_movement;
 mod cycle;
 mod entry;
 mod obligation;
+mod payment_row;
 mod proof;
 mod terms;
 
@@ -18,5 +19,6 @@ pub use self::cash_movement::*;
 pub use self::cycle::*;
 pub use self::entry::*;
 pub use self::obligation::*;
+pub use self::payment_row::*;
 pub use self::proof::*;
 pub use self::terms::*;

@@ -48,6 +48,13 @@ pub enum TransactionError {
         u32::from(*character)
     )]
     NonAsciiReference { character: char },
+    #[error(
+        "other_references has {count} entries; expected at most {}",
+        crate::MAX_OTHER_REFERENCE_COUNT
+    )]
+    TooManyOtherReferences { count: usize },
+    #[error("booking_date is {day_number} days after 1970-01-01; expected at most 9999-12-31")]
+    InvalidBookingDate { day_number: u32 },
     #[error("reference has only spaces")]
     BlankReference,
     #[error("collateral {collateral} must be from 0 to {MAX_CREDIT_LIMIT}")]

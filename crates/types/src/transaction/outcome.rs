@@ -30,7 +30,8 @@ pub enum TransactionOutcome {
     /// The limit on participants, auditors, operators, zones or ranges of lost blocks, or on one
     /// participant's agents is reached.
     LimitReached,
-    /// A payment with the reference, apart from letter case and spaces, has been recorded.
+    /// A payment with the reference, apart from letter case and spaces, has been recorded, or an equal
+    /// payment with a reference that looks alike.
     DuplicateReference,
     /// The payment exceeds the participant's headroom.
     CreditExceeded,

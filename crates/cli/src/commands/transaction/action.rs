@@ -7,7 +7,7 @@ use anyhow::Result;
 use hinterland_provisioning::key_files::read_member_public_key;
 use hinterland_types::{
     AdminAction, Amount, BlockId, Chain, DateTime, Epoch, GateExtension, Height, LostBlocks, Name,
-    PaymentDirection, PaymentReference, PaymentRow, Price, Quantity, QuarterHour,
+    PaymentDirection, PaymentReference, PaymentRow, PaymentTerms, Price, Quantity, QuarterHour,
     check_payment_reference,
 };
 
@@ -128,7 +128,8 @@ impl PaymentArgs {
     fn into_action(self, direction: PaymentDirection) -> AdminAction {
         let Self { participant, amount, reference, cycle } = self;
         if cycle.is_some() {
-            let row = PaymentRow { participant, direction, amount, reference, cycle };
+            let row =
+                PaymentRow::new(PaymentTerms { participant, direction, amount }, reference, cycle);
             return AdminAction::RecordPayments { payments: vec![row] };
         }
         AdminAction::RecordPayment { participant, direction, amount, reference }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use hinterland_client::{ChainReader, ClientOptions, Credentials, SimilarReference};
+use hinterland_client::{ChainReader, ClientOptions, Credentials};
 use hinterland_devnet::Devnet;
 use hinterland_provisioning::files::{
     SECRET_MODE, create_json, create_private_directory, lock_parent, read_json, replace_json,
@@ -51,6 +51,8 @@ enum Command {
         /// The time from which it cannot execute [default: in 72 h, or in 50 min for a participant]
         #[arg(long, value_name = "TIME")]
         expires_at: Option<DateTime>,
+        #[command(flatten)]
+        payments: PaymentOptions,
         #[command(subcommand)]
         action: ActionArgs,
     },
@@ -76,8 +78,6 @@ enum Command {
         /// The directory that gets one JSON receipt per transaction
         #[arg(long, value_name = "OUTPUT_DIRECTORY")]
         receipts: PathBuf,
-        #[command(flatten)]
-        payments: PaymentOptions,
         #[arg(value_name = "FILE", required = true)]
         files: Vec<PathBuf>,
     },
@@ -93,7 +93,7 @@ enum Command {
     },
 }
 
-#[derive(Clone, Copy, Default, clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 pub struct PaymentOptions {
     /// Records a payment even if its reference looks like that of an earlier, equal payment
     #[arg(long, global = true)]
@@ -101,20 +101,21 @@ pub struct PaymentOptions {
 }
 
 impl PaymentOptions {
-    fn get_similar_reference(self) -> SimilarReference {
-        if self.allow_similar_reference {
-            SimilarReference::Allow
-        } else {
-            SimilarReference::Refuse
-        }
+    pub fn apply_to(self, action: AdminAction) -> AdminAction {
+        if self.allow_similar_reference { action.allow_similar_references() } else { action }
     }
 }
 
 pub fn run(args: Args) -> Result<()> {
     match args.command {
-        Command::Propose { chain, output, expires_at, action } => {
+        Command::Propose { chain, output, expires_at, payments, action } => {
             let chain = chain.load()?;
-            write_proposal(&chain, action.into_action(&chain)?, expires_at, &output)
+            write_proposal(
+                &chain,
+                payments.apply_to(action.into_action(&chain)?),
+                expires_at,
+                &output,
+            )
         }
         Command::Sign { identity, receipts, files } => {
             let identity = identity.load()?;
@@ -123,16 +124,16 @@ pub fn run(args: Args) -> Result<()> {
                 sign(path).with_context(|| format!("cannot sign {}", path.display()))
             })
         }
-        Command::Submit { chain, connection, receipts, payments, files } => {
+        Command::Submit { chain, connection, receipts, files } => {
             let chain = chain.load()?;
             let transactions = merge_files(&files)?;
             create_private_directory(&receipts)?;
             let options = connection.create_options(&chain)?;
-            submit_transactions(chain, &options, &transactions, payments, Some(&receipts))
+            submit_transactions(chain, &options, &transactions, Some(&receipts))
         }
         Command::Apply { dir, payments, action } => {
             let devnet = Devnet::open(&dir)?;
-            apply_on_devnet(&devnet, action.into_action(devnet.chain())?, payments)
+            apply_on_devnet(&devnet, payments.apply_to(action.into_action(devnet.chain())?))
         }
     }
 }
@@ -243,16 +244,12 @@ fn merge_files(paths: &[PathBuf]) -> Result<Vec<SignedTransaction>> {
     Ok(merged)
 }
 
-pub fn apply_on_devnet(
-    devnet: &Devnet,
-    action: AdminAction,
-    payments: PaymentOptions,
-) -> Result<()> {
+pub fn apply_on_devnet(devnet: &Devnet, action: AdminAction) -> Result<()> {
     let chain = devnet.chain();
     let mut signed = create_transaction(chain, action, None)?;
     devnet.sign_transaction(&mut signed)?;
     let options = ConnectionArgs::default().create_options(devnet.chain())?;
-    submit_transactions(Arc::clone(chain), &options, &[signed], payments, None)
+    submit_transactions(Arc::clone(chain), &options, &[signed], None)
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -260,7 +257,6 @@ async fn submit_transactions(
     chain: Arc<Chain>,
     options: &ClientOptions,
     transactions: &[SignedTransaction],
-    payments: PaymentOptions,
     output_directory: Option<&Path>,
 ) -> Result<()> {
     let reader = ChainReader::new(chain, Credentials::Anonymous, options)?;
@@ -277,8 +273,7 @@ async fn submit_transactions(
             node_change::warn_about_archives(&reader.chain(), change);
             node_change::warn_about_replacement(&reader, change).await;
         }
-        let receipt =
-            reader.submit_transaction_with(signed, payments.get_similar_reference()).await;
+        let receipt = reader.submit_transaction(signed).await;
         let receipt = receipt.with_context(|| format!("transaction {transaction_id}"))?;
         if let Some(directory) = output_directory {
             let path = directory.join(format!("{transaction_id}.json"));
@@ -304,7 +299,9 @@ async fn submit_transactions(
         }
         if outcome == TransactionOutcome::DuplicateReference {
             let cause = match reader.find_earlier_payment(signed).await {
-                Ok(Some(payment)) => format!("its reference is taken by {payment}"),
+                Ok(Some(payment)) => {
+                    format!("its reference equals or looks like that of {payment}")
+                }
                 Ok(None) => "only a current operator's signature shows the earlier payment".into(),
                 Err(error) => format!("the earlier payment is unknown: {error}"),
             };

@@ -91,7 +91,7 @@ impl Generator {
                 cancel_trade(&trade, location, replacement.as_ref())
             }
             _ => {
-                let PaymentRow { participant, direction, amount, reference, cycle } =
+                let PaymentRow { participant, direction, amount, reference, cycle, .. } =
                     self.create_row(model);
                 let amount = direction.get_cash_change(amount);
                 let fund_row = TransferRow {

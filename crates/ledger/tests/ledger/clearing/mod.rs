@@ -46,13 +46,9 @@ fn create_row(
     reference: &str,
     cycle: Option<&str>,
 ) -> PaymentRow {
-    PaymentRow {
-        participant: get_utility_name(utility),
-        direction,
-        amount: Amount(amount),
-        reference: reference.parse().unwrap(),
-        cycle: cycle.map(parse_name),
-    }
+    let terms =
+        PaymentTerms { participant: get_utility_name(utility), direction, amount: Amount(amount) };
+    PaymentRow::new(terms, reference.parse().unwrap(), cycle.map(parse_name))
 }
 
 fn reverse_payment(row: &PaymentRow) -> AdminAction {

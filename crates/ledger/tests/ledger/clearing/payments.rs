@@ -83,3 +83,57 @@ fn action_has_at_most_1000_valid_rows() {
     }
     assert_eq!(check_rows(1, " "), Err("row 1: reference has only spaces".into()));
 }
+
+fn create_bank_row(reference: &str, other_references: &[&str], day: Option<u32>) -> PaymentRow {
+    PaymentRow {
+        other_references: other_references.iter().map(|text| text.parse().unwrap()).collect(),
+        booking_date: day.map(DeliveryDay),
+        ..create_row(0, FromParticipant, UNIT, reference, None)
+    }
+}
+
+#[test]
+fn payment_is_found_under_each_reference_and_a_repetition_adds_its_own() {
+    let mut harness = create_cycle_harness();
+    let cases = [
+        (create_bank_row("A", &["B"], None), Applied),
+        (create_bank_row("b", &["C"], Some(7)), AlreadyRecorded),
+        (create_bank_row("C", &[], None), AlreadyRecorded),
+        (create_bank_row("D", &["A"], Some(7)), AlreadyRecorded),
+        (create_bank_row("A", &[], Some(8)), DuplicateReference),
+        (create_bank_row("E", &["B"], Some(7)), DuplicateReference),
+        (PaymentRow { amount: CENT, ..create_bank_row("D", &[], None) }, DuplicateReference),
+        (create_bank_row("E", &["X1"], Some(7)), Applied),
+        (create_bank_row("XI", &[], None), DuplicateReference),
+    ];
+    for (row, expected) in cases {
+        harness.reload_validator();
+        assert_eq!(harness.record_rows(std::slice::from_ref(&row)), [expected], "{row:?}");
+    }
+    assert_eq!(harness.get_balance(0), 2 * UNIT);
+    let stored = create_bank_row("A", &["B", "C", "D"], Some(7));
+    let other_cycle = create_row(0, FromParticipant, UNIT, "C", Some("c"));
+    assert_eq!(harness.get_view().find_recorded_payment(&other_cycle), Some((stored, true)));
+    assert_eq!(harness.record_rows(&[other_cycle]), [DuplicateReference]);
+    assert_eq!(harness.apply_action(create_payment(1, ToParticipant, 1, "D")), DuplicateReference);
+    for (reference, expected) in [("D", Applied), ("A", AlreadyReversed)] {
+        let reversal = reverse_payment(&create_bank_row(reference, &[], None));
+        assert_eq!(harness.apply_action(reversal), expected);
+    }
+    assert_eq!(harness.get_balance(0), UNIT);
+}
+
+#[test]
+fn row_without_the_fields_of_version_5_keeps_its_encoding_and_no_row_has_two() {
+    let row = create_row(0, FromParticipant, UNIT, "A", Some("c"));
+    let mut bytes = encode(&(row.get_terms(), &row.reference, row.cycle));
+    assert_eq!(encode(&row), bytes);
+    let extended = create_bank_row("A", &["B"], Some(7));
+    assert_eq!(borsh::from_slice::<PaymentRow>(&encode(&extended)).unwrap(), extended);
+    let tag_index = bytes.len() - 3;
+    bytes[tag_index] = 3;
+    bytes.extend([0; 6]);
+    assert!(borsh::from_slice::<PaymentRow>(&bytes).is_err());
+    let error = create_bank_row("A", &["B", "C", "D", "E"], None).check_values();
+    assert_eq!(error, Err(TransactionError::TooManyOtherReferences { count: 4 }));
+}
