@@ -160,3 +160,17 @@ def test_refusal_for_quota_is_reported_if_nothing_can_release_it(devnet, create_
         assert list_outcomes(client.submit(trades)) == ["pending", "quota_exceeded", "quota_exceeded"]
     finally:
         devnet.apply_transaction("set-pending-quota", 500_000)
+
+
+def test_withdrawal_after_close_outlasts_the_batch_of_the_closed_connection(create_client, proxy):
+    trade = create_trade()
+    client = create_client("utility-000", endpoints=proxy.endpoints)
+    proxy.refuse_requests("/v1/batches", 503, "stalled")
+    earlier = client.submit([trade], 0)
+    while earlier.last_error is None:
+        earlier.wait_until_executed(0.5)
+    client.close()
+    proxy.forward_requests()
+    withdrawal = client.withdraw([trade], 3)
+    assert list_outcomes(withdrawal) == ["unknown"]
+    assert withdrawal.wait_until_resolved()[0].outcome == "not_pending"

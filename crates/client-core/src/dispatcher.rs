@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashSet;
 use hinterland_types::{
-    BATCH_LIFETIME, Batch, BatchContent, BatchId, Chain, EpochRegistry, MAX_BATCH_CONFIRMATIONS,
-    Name, ProducerIndex, Settings, SigningKey, Slot, Timestamp, VerifiedResults, encode,
+    Batch, BatchContent, BatchId, Chain, EpochRegistry, MAX_BATCH_CONFIRMATIONS, Name,
+    ProducerIndex, Settings, SigningKey, Slot, VerifiedResults, encode,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -122,11 +122,7 @@ impl<R> Dispatcher<R> {
             session: Session::new(random),
             max_batch_size,
             batch_size: BatchSize::default(),
-            tracker: Tracker::new(
-                signer,
-                quota_timeout,
-                epochs.get_chain().parameters().block_interval(),
-            ),
+            tracker: Tracker::new(epochs.get_chain(), signer, quota_timeout),
             router: Router::new(epochs.clone(), random),
             schedule: Schedule::new(epochs.get_chain(), random),
             has_feed: false,
@@ -293,6 +289,7 @@ impl<R> Dispatcher<R> {
         self.is_flushing |= !expired.is_empty();
         self.batch_size.record_block(executed.len());
         self.queue_omitted_batches(now, header, last_executed, suspects);
+        self.tracker.remove_abandoned(header.slot, |id| batch_ids.contains(id));
         self.tracker.apply_block(
             block,
             &executed,
@@ -318,9 +315,8 @@ impl<R> Dispatcher<R> {
     }
 
     fn sign_batch(&mut self, now: Now, target_slot: Slot, max_size: usize) -> Option<u64> {
-        let get_slot_after = |delay| self.chain.get_slot_at(Timestamp(0) + now.lower_bound + delay);
-        let expiry_slot = get_slot_after(BATCH_LIFETIME).max(get_slot_after(Duration::ZERO).next());
-        let (keys, trades, intent) = self.tracker.take_unsigned(max_size, expiry_slot);
+        let expiry_slot = self.tracker.compute_expiry_slot(now, Duration::ZERO);
+        let (keys, trades, intent) = self.tracker.take_unsigned(max_size, now);
         if keys.is_empty() {
             return None;
         }

@@ -39,6 +39,10 @@ impl Session {
         self.lock_batches().get(id).cloned()
     }
 
+    pub fn list_batches(&self) -> Vec<Arc<Batch>> {
+        self.lock_batches().values().cloned().collect()
+    }
+
     pub fn remove_batch(&self, id: &BatchId) {
         self.lock_batches().remove(id);
     }

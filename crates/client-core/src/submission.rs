@@ -1,5 +1,7 @@
 //! A submitted trade, and the interface through which the core reports on it.
 
+use std::time::Instant;
+
 use hinterland_types::{Intent, Trade};
 
 use crate::resolution::{BatchTiming, Resolution};
@@ -13,18 +15,29 @@ slotmap::new_key_type! {
 pub struct QueuedTrade<R> {
     pub trade: Trade,
     pub intent: Intent,
+    /// The time of the call, which orders it among the submissions of other processes.
+    pub called_at: Instant,
     pub recipient: R,
 }
 
+/// Returns whether a submission with `later_intent` keeps an earlier one of its identity from being
+/// sent. A plain confirmation overtakes nothing, and nothing overtakes a withdrawal, which is permanent.
+pub fn overtakes_submission(
+    later_intent: Intent,
+    earlier_intent: Intent,
+    has_same_terms: bool,
+) -> bool {
+    match (later_intent.to_original(), earlier_intent) {
+        (_, Intent::Withdraw) => false,
+        (Intent::Withdraw, _) => has_same_terms,
+        (Intent::Replace, _) => !has_same_terms,
+        _ => false,
+    }
+}
+
 impl<R> QueuedTrade<R> {
-    /// `earlier` has the same identity, and other terms or another intent. A plain confirmation undoes
-    /// nothing, and a replacement does not undo the confirmation of its own terms.
-    pub(crate) fn supersedes_submission(&self, earlier: &Self) -> bool {
-        match self.intent.to_original() {
-            Intent::Withdraw => true,
-            Intent::Replace => self.trade != earlier.trade || earlier.intent == Intent::Withdraw,
-            _ => false,
-        }
+    pub(crate) fn differs_from(&self, intent: Intent, trade: &Trade) -> bool {
+        self.intent.to_original() != intent.to_original() || self.trade != *trade
     }
 
     /// Estimates the memory of the entry, its index and its encoding in a batch.

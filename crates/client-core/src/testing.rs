@@ -1,6 +1,12 @@
 //! Blocks of the real ledger, for the tests of the core and its drivers.
 
+pub mod contract;
+pub mod network;
+pub mod process;
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
 use hinterland_types::testing::Fixture;
@@ -8,6 +14,7 @@ use hinterland_types::*;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use self::contract::{Call, MISTYPED};
 use crate::resolution::{BatchTiming, Resolution};
 use crate::session::Session;
 use crate::submission::{QueuedTrade, UpdateSink};
@@ -17,6 +24,7 @@ use crate::submission::{QueuedTrade, UpdateSink};
 pub struct TaggedUpdates {
     pub resolutions: Vec<(u64, Resolution)>,
     pub pending_tags: Vec<u64>,
+    pub over_quota_tags: Vec<u64>,
 }
 
 impl UpdateSink<u64> for TaggedUpdates {
@@ -26,11 +34,40 @@ impl UpdateSink<u64> for TaggedUpdates {
         self.pending_tags.push(*tag);
     }
 
-    fn add_over_quota(&mut self, _: &u64) {}
+    fn add_over_quota(&mut self, tag: &u64) {
+        self.over_quota_tags.push(*tag);
+    }
 
     fn add_resolution(&mut self, queued: QueuedTrade<u64>, resolution: Resolution) {
         self.resolutions.push((queued.recipient, resolution));
     }
+}
+
+/// Passes each sequence of up to four calls of `alphabet` to `check`, the shortest first, on several
+/// threads. Of the sequences that differ only in the numbers of their terms, it passes one.
+pub fn check_sequences(alphabet: &[Call], check: impl Fn(&[Call]) + Sync) {
+    let mut sequences: Vec<Vec<Call>> = vec![Vec::new()];
+    for index in 0.. {
+        let Some(prefix) = sequences.get(index).filter(|calls| calls.len() < 4).cloned() else {
+            break;
+        };
+        let valid_terms = prefix.iter().map(|call| call.terms).filter(|&terms| terms != MISTYPED);
+        let next_terms = valid_terms.max().map_or(0, |terms| terms + 1);
+        let calls =
+            alphabet.iter().filter(|call| call.terms <= next_terms || call.terms == MISTYPED);
+        sequences.extend(calls.map(|call| [&prefix[..], std::slice::from_ref(call)].concat()));
+    }
+    let next_index = AtomicUsize::new(1);
+    let run_checks = || {
+        while let Some(calls) = sequences.get(next_index.fetch_add(1, Ordering::Relaxed)) {
+            if let Err(panic) = catch_unwind(AssertUnwindSafe(|| check(calls))) {
+                next_index.store(sequences.len(), Ordering::Relaxed);
+                resume_unwind(panic);
+            }
+        }
+    };
+    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_checks)));
 }
 
 pub fn create_session() -> Arc<Session> {

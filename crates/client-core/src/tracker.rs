@@ -1,6 +1,9 @@
 //! The unresolved submissions, and the rules that match a block's results to them.
 
+mod order;
 mod quota;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
@@ -11,12 +14,15 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hinterland_types::{
-    Height, Intent, MAX_BATCH_BYTES, Name, Outcome, ProvenResult, ResultLocation, Slot, Trade,
-    VerifiedResults,
+    Chain, Height, Intent, MAX_BATCH_BYTES, Name, Outcome, ProvenResult, ResultLocation, Slot,
+    Trade, VerifiedResults,
 };
 use slotmap::SlotMap;
 
+pub use self::order::AbandonedTrade;
+use self::order::BatchOrder;
 use self::quota::QuotaRetries;
+use crate::clock::Now;
 use crate::refusals::{CheckedRefusals, Refusal, may_hide_pending};
 use crate::resolution::{Resolution, ResultHandle};
 use crate::submission::{EntryKey, QueuedTrade, UpdateSink};
@@ -50,9 +56,15 @@ struct Entry<R> {
     is_corrected: bool,
     /// Whether such a submission replaces or withdraws it, so that it is not sent again.
     is_superseded: bool,
-    /// Whether it is a withdrawal that has stopped the replacement with its terms. After a `Mismatch`
-    /// it withdraws the terms that are pending instead.
-    follows_pending_terms: bool,
+    /// Whether a batch that may still execute holds it.
+    is_in_batch: bool,
+    /// The greatest first expiry of the identity's earlier submissions.
+    min_first_expiry: Slot,
+    /// The replacement with its terms that a withdrawal has stopped. It is null for an abandoned one.
+    stopped_replacement: Option<EntryKey>,
+    /// Whether it is a withdrawal that was sent while an abandoned batch could execute, so that its
+    /// refusal does not count.
+    is_provisional: bool,
     /// Whether a node's feed has reported the other party's confirmation.
     has_reported_match: bool,
     /// Whether such a confirmation is known, and has not caused a retry yet.
@@ -87,6 +99,7 @@ impl<R> Default for RequiredReads<R> {
 }
 
 pub struct Tracker<R> {
+    chain: Arc<Chain>,
     signer: Name,
     entries: SlotMap<EntryKey, Entry<R>>,
     /// A multimap from the hash of an identity to its submissions.
@@ -102,6 +115,10 @@ pub struct Tracker<R> {
     /// The submissions that wait for an earlier one with the same identity and other terms or
     /// another intent to execute. Batches can overtake each other, which must not reverse a correction.
     deferred: Vec<EntryKey>,
+    /// By the hash of their identity.
+    abandoned: HashMap<u64, Vec<AbandonedTrade>>,
+    /// The final result with other terms that has followed the refusal of a `State::Refused` entry.
+    conflicts: BTreeMap<EntryKey, ResultHandle>,
     latest_height: Height,
     /// The ledger orders replacements by their expiry, so they wait for a second block. The first
     /// may precede a stall, and then does not tell the chain's time.
@@ -119,8 +136,10 @@ pub struct Tracker<R> {
 }
 
 impl<R> Tracker<R> {
-    pub fn new(signer: Name, quota_timeout: Duration, block_interval: Duration) -> Self {
+    pub fn new(chain: Arc<Chain>, signer: Name, quota_timeout: Duration) -> Self {
+        let block_interval = chain.parameters().block_interval();
         Self {
+            chain,
             signer,
             entries: SlotMap::default(),
             keys_by_identity: HashTable::new(),
@@ -129,6 +148,8 @@ impl<R> Tracker<R> {
             unsigned: VecDeque::new(),
             repetitions: BTreeMap::new(),
             deferred: Vec::new(),
+            abandoned: HashMap::default(),
+            conflicts: BTreeMap::new(),
             latest_height: Height(0),
             has_second_block: false,
             is_synchronizing: false,
@@ -153,11 +174,15 @@ impl<R> Tracker<R> {
             has_repeated_mismatch: false,
             is_corrected: false,
             is_superseded: false,
-            follows_pending_terms: false,
+            is_in_batch: false,
+            min_first_expiry: Slot(0),
+            stopped_replacement: None,
+            is_provisional: false,
             has_reported_match: false,
             has_unused_match: false,
         };
         let key = self.entries.insert(entry);
+        self.correct_earlier_entries(key);
         self.enqueue_entry(key);
         self.keys_by_identity.insert_unique(identity_hash, (identity_hash, key), |item| item.0);
     }
@@ -171,47 +196,55 @@ impl<R> Tracker<R> {
     pub fn take_unsigned(
         &mut self,
         max_count: usize,
-        expiry_slot: Slot,
+        now: Now,
     ) -> (Vec<EntryKey>, Vec<Trade>, Intent) {
         let capacity = max_count.min(self.count_unsigned());
         let mut keys = Vec::with_capacity(capacity);
         let mut trades = Vec::with_capacity(capacity);
         let mut byte_count = BATCH_OVERHEAD_BYTES;
-        let mut intent = None;
+        let mut order: Option<BatchOrder> = None;
         while keys.len() < max_count
             && let Some(&key) = self.repetitions.values().next().or(self.unsigned.front())
         {
-            if self.is_superseded(key) {
-                let queued = self.remove_entry(key);
-                self.superseded.push(queued);
-            } else if let Some(entry) = self.entries.get_mut(key) {
-                let queued = &entry.queued;
-                byte_count += borsh::object_length(&queued.trade).expect("a trade is small");
-                if byte_count > MAX_BATCH_BYTES
-                    || *intent.get_or_insert(entry.intent) != entry.intent
+            if let Some(entry) = self.entries.get(key) {
+                let order = order.get_or_insert_with(|| self.select_order(now, entry));
+                byte_count += borsh::object_length(&entry.queued.trade).expect("a trade is small");
+                if !keys.is_empty() && (byte_count > MAX_BATCH_BYTES || !order.admits_entry(entry))
                 {
                     break;
                 }
                 keys.push(key);
-                trades.push(queued.trade.clone());
-                entry.intent = entry.intent.to_repetition(expiry_slot);
+                trades.push(entry.queued.trade.clone());
+                let entry = &mut self.entries[key];
+                entry.intent = entry.intent.to_repetition(order.first_expiry);
+                entry.is_in_batch = true;
             }
             if self.repetitions.pop_first().is_none() {
                 self.unsigned.pop_front();
             }
         }
-        (keys, trades, intent.unwrap_or_default())
+        (keys, trades, order.map(|order| order.intent).unwrap_or_default())
     }
 
-    /// Queues a submission that has been in a batch, unless it has been resolved.
+    /// Queues a submission that has been in a batch, unless it has been resolved or stopped.
     pub fn enqueue_repetition(&mut self, key: EntryKey) {
-        if let Some(entry) = self.entries.get(key) {
+        let Some(entry) = self.entries.get_mut(key) else { return };
+        entry.is_in_batch = false;
+        if entry.is_superseded {
+            let queued = self.remove_entry(key);
+            self.superseded.push(queued);
+        } else {
             self.repetitions.insert((entry.intent, entry.sequence), key);
         }
     }
 
     pub fn is_superseded(&self, key: EntryKey) -> bool {
         self.entries.get(key).is_some_and(|entry| entry.is_superseded)
+    }
+
+    #[cfg(any(test, feature = "testing"))]
+    pub(crate) fn get_recipient(&self, key: EntryKey) -> &R {
+        &self.entries[key].queued.recipient
     }
 
     /// Returns the submissions that have ended without a result, and that no batch can execute.
@@ -229,7 +262,10 @@ impl<R> Tracker<R> {
         updates: &mut impl UpdateSink<R>,
     ) {
         for refusal in &checked.pending {
-            if let Some(entry) = self.entries.get_mut(refusal.key) {
+            if let Some(result) = self.conflicts.remove(&refusal.key) {
+                updates
+                    .add_resolution(self.remove_entry(refusal.key), Resolution::Conflict(result));
+            } else if let Some(entry) = self.entries.get_mut(refusal.key) {
                 entry.state = State::Pending;
                 updates.add_pending(&mut entry.queued.recipient);
             }
@@ -244,13 +280,17 @@ impl<R> Tracker<R> {
             Vec::from_iter(reached.flat_map(|checked| checked.absent))
         {
             let Some(entry) = self.entries.get_mut(key) else { continue };
-            if entry.follows_pending_terms && !entry.is_corrected {
+            if entry.intent == Intent::Withdraw {
                 // Without pending terms, the repetition gets the result that has ended them.
                 if let Some(trade) = pending_terms {
                     entry.queued.trade = trade;
                 }
                 entry.state = State::Unexecuted;
                 self.enqueue_repetition(key);
+            } else if let Some(conflict) = self.conflicts.remove(&key) {
+                // The terms may have been pending until then, or have an earlier result.
+                let queued = self.remove_entry(key);
+                self.required_reads.searches.push((queued, Resolution::Conflict(conflict)));
             } else {
                 self.refuse_entry(key, result, updates);
             }
@@ -263,6 +303,11 @@ impl<R> Tracker<R> {
         result: ResultHandle,
         updates: &mut impl UpdateSink<R>,
     ) {
+        let entry = &mut self.entries[key];
+        if entry.is_provisional {
+            entry.state = State::Unexecuted;
+            return self.deferred.push(key);
+        }
         let queued = self.remove_entry(key);
         match result.outcome() {
             Outcome::OutsideWindow => {
@@ -287,7 +332,7 @@ impl<R> Tracker<R> {
         self.latest_height = block.header().height;
         for &key in executed {
             if let Some(entry) = self.entries.get_mut(key) {
-                entry.state = State::Executed;
+                (entry.state, entry.is_in_batch) = (State::Executed, false);
             }
         }
         let entry_count = self.entries.len();
@@ -298,8 +343,12 @@ impl<R> Tracker<R> {
         }
         self.apply_other_results(block, has_foreign_batch, updates);
         for (key, result) in superseded {
-            if self.entries.contains_key(key) {
-                updates.add_resolution(self.remove_entry(key), Resolution::Conflict(result));
+            match self.entries.get(key).map(|entry| entry.state) {
+                Some(State::Refused) => _ = self.conflicts.insert(key, result),
+                Some(_) => {
+                    updates.add_resolution(self.remove_entry(key), Resolution::Conflict(result))
+                }
+                None => {}
             }
         }
         // The summary proves that no result is hidden, and only `Pending` has no result.
@@ -313,7 +362,7 @@ impl<R> Tracker<R> {
         }
         self.enqueue_deferred();
         self.resolve_checked_refusals(updates);
-        self.poll_quota_retries(final_count, updates);
+        self.poll_quota_retries(block.header().slot, final_count, updates);
     }
 
     pub fn set_synchronizing(&mut self, is_synchronizing: bool) {
@@ -345,7 +394,7 @@ impl<R> Tracker<R> {
             let create_handle = || ResultHandle::new(block.clone(), index);
             for (key, entry) in self.iter_entries(&result.trade) {
                 // Expiry precedes the block's batches.
-                let may_be_pending = entry.state == State::Pending
+                let may_be_pending = matches!(entry.state, State::Pending | State::Refused)
                     || (entry.state == State::Executed && result.outcome != Outcome::Expired);
                 if entry.queued.trade == result.trade {
                     matching_keys.push(key);
@@ -389,7 +438,7 @@ impl<R> Tracker<R> {
             }
         }
         for (key, outcome) in ambiguous {
-            let entry = &mut self.entries[key];
+            let Some(entry) = self.entries.get_mut(key) else { continue };
             entry.has_repeated_mismatch |= outcome == Outcome::Mismatch;
             if std::mem::replace(&mut entry.state, State::Unexecuted) == State::Executed {
                 self.enqueue_repetition(key);
@@ -429,10 +478,14 @@ impl<R> Tracker<R> {
                 && (has_foreign_batch || entry.queued.intent.is_correction());
             let needs_pending_terms = match entry.queued.intent {
                 Intent::Withdraw => {
-                    entry.follows_pending_terms && result.outcome == Outcome::Mismatch
+                    self.follows_pending_terms(entry) && result.outcome == Outcome::Mismatch
                 }
                 _ => may_have_other_cause || may_hide_pending(result, self.signer),
             };
+            let intent = entry.queued.intent;
+            if result.outcome == Outcome::OutsideWindow {
+                self.retry_closed_gates(block.header().slot, result.trade.delivery_start);
+            }
             let result = ResultHandle::new(block.clone(), index);
             match result.outcome() {
                 Outcome::Duplicate(location) => {
@@ -445,7 +498,6 @@ impl<R> Tracker<R> {
                 }
                 Outcome::QuotaExceeded => self.wait_for_quota(key, result, updates),
                 _ if needs_pending_terms => {
-                    let intent = entry.queued.intent;
                     self.entries[key].state = State::Refused;
                     let refusal = Refusal { key, intent, result, pending_terms: None };
                     self.required_reads.refusals.push(refusal);
@@ -455,63 +507,28 @@ impl<R> Tracker<R> {
         }
     }
 
-    fn enqueue_entry(&mut self, key: EntryKey) {
-        let Some(entry) = self.entries.get(key) else { return };
-        let is_corrected = |(_, other): &(EntryKey, &Entry<R>)| {
-            other.sequence < entry.sequence
-                && (&other.queued.trade, other.queued.intent.to_original())
-                    != (&entry.queued.trade, entry.queued.intent.to_original())
-        };
-        let corrected = Vec::from_iter(
-            self.iter_entries(&entry.queued.trade).filter(is_corrected).map(|(key, _)| key),
-        );
-        let must_wait = corrected.iter().any(|&key| self.entries[key].state == State::Unexecuted);
-        let needs_time = entry.queued.intent.is_correction()
-            && (!self.has_second_block || self.is_synchronizing);
-        for earlier_key in corrected {
-            let [later, earlier] = [key, earlier_key].map(|key| &self.entries[key].queued);
-            let is_superseded =
-                (self.may_supersede)(&earlier.recipient) && later.supersedes_submission(earlier);
-            self.entries[earlier_key].is_superseded |= is_superseded;
-            self.mark_corrected(earlier_key);
-            if is_superseded && self.entries[key].intent == Intent::Withdraw {
-                self.record_stopped_submission(key, earlier_key);
-            }
-        }
-        let Entry { intent, sequence, .. } = self.entries[key];
-        if must_wait || needs_time {
-            self.deferred.push(key);
-        } else if intent == Intent::Withdraw {
-            self.repetitions.insert((intent, sequence), key);
-        } else {
-            self.unsigned.push_back(key);
-        }
-    }
-
-    /// Runs for each block until the submission that the withdrawal `key` stops has executed or ended.
-    fn record_stopped_submission(&mut self, key: EntryKey, stopped_key: EntryKey) {
-        let [withdrawal, stopped] =
-            self.entries.get_disjoint_mut([key, stopped_key]).expect("the keys are valid");
-        if stopped.intent.is_correction() && stopped.queued.trade == withdrawal.queued.trade {
-            withdrawal.follows_pending_terms = stopped.state != State::Pending;
-        } else {
-            withdrawal.follows_pending_terms |= stopped.follows_pending_terms;
-        }
-    }
-
     fn remove_entry(&mut self, key: EntryKey) -> QueuedTrade<R> {
         let entry = self.entries.remove(key).expect("the key is valid");
         let item = self.keys_by_identity.find_entry(entry.identity_hash, |item| item.1 == key);
         item.expect("every entry is indexed").remove();
-        if entry.state == State::OverQuota {
-            self.quota.remove_waiting(entry.sequence);
+        match entry.state {
+            State::OverQuota => self.quota.remove_waiting(entry.sequence),
+            State::Refused => _ = self.conflicts.remove(&key),
+            _ => {}
         }
         entry.queued
     }
 
     /// Iterates over the submissions with the identity of `trade`.
     fn iter_entries(&self, trade: &Trade) -> impl Iterator<Item = (EntryKey, &Entry<R>)> {
-        let identity_hash = self.hash_identity(trade);
+        self.iter_hashed_entries(self.hash_identity(trade), trade)
+    }
+
+    fn iter_hashed_entries(
+        &self,
+        identity_hash: u64,
+        trade: &Trade,
+    ) -> impl Iterator<Item = (EntryKey, &Entry<R>)> {
         self.keys_by_identity
             .iter_hash(identity_hash)
             .filter(move |item| item.0 == identity_hash)

@@ -14,7 +14,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::delivery::{QueuedTrade, Recipient, UpdateSender};
+use crate::closed_sessions::{ClientSession, SessionGuard};
+use crate::delivery::{QueuedTrade, Recipient, TradeStop, UpdateSender};
 use crate::driver::run_driver;
 use crate::inbox::Inbox;
 use crate::open_items::OwnOpenItems;
@@ -44,6 +45,7 @@ struct ClientState {
     /// Each message gets its reply once the driver has stopped the quota retries.
     quota_stop_sender: mpsc::UnboundedSender<oneshot::Sender<()>>,
     driver: AbortHandle,
+    _session: SessionGuard,
 }
 
 impl Drop for ClientState {
@@ -104,9 +106,11 @@ impl Client {
         let (ready_sender, is_ready) = watch::channel(false);
         let (quota_stop_sender, quota_stops) = mpsc::unbounded_channel();
         let open_items = OwnOpenItems::new(reader.clone(), name);
+        let chain_id = reader.chain().id();
+        let session = ClientSession { chain_id, signer: name, session: dispatcher.session.clone() };
         let driver = run_driver(
             dispatcher,
-            name,
+            SessionGuard(session.clone()),
             reader.clone(),
             open_items.clone(),
             inbox.clone(),
@@ -125,6 +129,7 @@ impl Client {
             is_ready,
             quota_stop_sender,
             driver,
+            _session: SessionGuard(session),
         })))
     }
 
@@ -193,14 +198,21 @@ impl Client {
         let (pending_sender, pending) = oneshot::channel();
         let recipient =
             Recipient::Future { resolution: resolution_sender, pending: Some(pending_sender) };
-        self.queue_trade(QueuedTrade { trade, intent, recipient })?;
+        let called_at = std::time::Instant::now();
+        self.queue_trade(QueuedTrade { trade, intent, called_at, recipient })?;
         Ok(Submission { resolution, pending: Some(pending), was_pending: false })
     }
 
     /// Returns a submitter whose resolutions go to `sender` in groups. Clients may share a channel.
     pub fn create_bulk_submitter(&self, sender: mpsc::UnboundedSender<Updates>) -> BulkSubmitter {
         let (client, sender) = (self.clone(), Arc::new(sender));
-        BulkSubmitter { client, sender, intent: Intent::Confirm, may_supersede: false }
+        BulkSubmitter {
+            client,
+            sender,
+            intent: Intent::Confirm,
+            may_supersede: false,
+            called_at: None,
+        }
     }
 
     /// Reads as this participant, at or above the highest height that this client has verified.
@@ -232,6 +244,7 @@ pub struct BulkSubmitter {
     sender: UpdateSender,
     intent: Intent,
     may_supersede: bool,
+    called_at: Option<std::time::Instant>,
 }
 
 impl BulkSubmitter {
@@ -247,11 +260,23 @@ impl BulkSubmitter {
         Self { may_supersede: true, ..self }
     }
 
+    /// Returns a submitter whose trades rank as if they were submitted at `called_at`, so that the time
+    /// which the caller has taken since does not make them replace another process's later terms.
+    pub fn with_call_time(self, called_at: std::time::Instant) -> Self {
+        Self { called_at: Some(called_at), ..self }
+    }
+
+    /// Stops sending `trade`, which has `tag`, as a later replacement does under `with_superseding`.
+    pub fn stop_trade(&self, trade: Trade, tag: u64) {
+        self.client.0.inbox.push_stop(TradeStop { trade, sender: self.sender.clone(), tag });
+    }
+
     /// Checks and queues `trade` without blocking. Any thread may call it.
     pub fn submit(&self, trade: Trade, tag: u64) -> Result<(), SubmitError> {
         let recipient =
             Recipient::Bulk { sender: self.sender.clone(), tag, may_supersede: self.may_supersede };
-        self.client.queue_trade(QueuedTrade { trade, intent: self.intent, recipient })
+        let called_at = self.called_at.unwrap_or_else(std::time::Instant::now);
+        self.client.queue_trade(QueuedTrade { trade, intent: self.intent, called_at, recipient })
     }
 }
 

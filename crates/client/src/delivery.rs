@@ -7,6 +7,7 @@ use std::time::Instant;
 use hinterland_client_core::resolution::{BatchTiming, Resolution};
 use hinterland_client_core::submission::{self, UpdateSink};
 use hinterland_client_core::tracker;
+use hinterland_types::Trade;
 use tokio::sync::{mpsc, oneshot};
 
 pub(crate) type QueuedTrade = submission::QueuedTrade<Recipient>;
@@ -19,7 +20,7 @@ pub struct Updates {
     pub verified_at: Instant,
     /// Each submission's tag appears exactly once, here or in `superseded_tags`.
     pub resolutions: Vec<(u64, Resolution)>,
-    /// Empty without [`crate::BulkSubmitter::with_superseding`].
+    /// Empty without [`crate::BulkSubmitter::with_superseding`] or `stop_trade`.
     pub superseded_tags: Vec<u64>,
     /// The tags whose confirmations have executed and await the other party's.
     pub pending_tags: Vec<u64>,
@@ -41,6 +42,20 @@ pub(crate) enum Recipient {
 impl Recipient {
     pub fn may_supersede(&self) -> bool {
         matches!(self, Self::Bulk { may_supersede: true, .. })
+    }
+}
+
+/// Selects the submission that [`crate::BulkSubmitter::stop_trade`] stops.
+pub(crate) struct TradeStop {
+    pub trade: Trade,
+    pub sender: UpdateSender,
+    pub tag: u64,
+}
+
+impl TradeStop {
+    pub fn has_recipient(&self, recipient: &Recipient) -> bool {
+        matches!(recipient, Recipient::Bulk { sender, tag, .. }
+            if *tag == self.tag && Arc::ptr_eq(sender, &self.sender))
     }
 }
 

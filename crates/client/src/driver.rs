@@ -9,7 +9,6 @@ use std::time::Instant;
 
 use hinterland_client_core::clock::get_slot_time;
 use hinterland_client_core::dispatcher::Dispatcher;
-use hinterland_types::Name;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
@@ -18,6 +17,7 @@ use self::probes::ProducerProbes;
 use self::reads::TrackerReads;
 use self::requests::BatchRequests;
 use crate::ChainReader;
+use crate::closed_sessions::SessionGuard;
 use crate::delivery::{Delivery, Recipient};
 use crate::feed::Feed;
 use crate::inbox::Inbox;
@@ -26,13 +26,14 @@ use crate::open_items::OwnOpenItems;
 /// Runs until it is cancelled or the feed ends, which also cancels the tasks that it started.
 pub(crate) async fn run_driver(
     mut dispatcher: Dispatcher<Recipient>,
-    participant: Name,
+    session_guard: SessionGuard,
     reader: ChainReader,
     open_items: OwnOpenItems,
     inbox: Arc<Inbox>,
     is_ready: watch::Sender<bool>,
     mut quota_stops: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
 ) {
+    let participant = session_guard.0.signer;
     dispatcher.tracker.may_supersede = Recipient::may_supersede;
     let mut reads = TrackerReads::new(reader.clone(), participant, open_items, inbox.clone());
     let mut probes = ProducerProbes::new(reader.clone(), &dispatcher.router);
@@ -53,7 +54,7 @@ pub(crate) async fn run_driver(
         if has_block && probes.tasks.is_empty() {
             is_ready.send_if_modified(|is_ready| !std::mem::replace(is_ready, true));
         }
-        inbox.take_trades(&mut trades);
+        let stops = inbox.take_trades(&mut trades);
         if !has_replacement && trades.iter().any(|queued| queued.intent.is_correction()) {
             has_replacement = true;
             dispatcher.tracker.set_synchronizing(true);
@@ -63,6 +64,9 @@ pub(crate) async fn run_driver(
             });
         }
         trades.drain(..).for_each(|queued| dispatcher.insert_trade(queued));
+        for stop in stops {
+            dispatcher.tracker.stop_trade(&stop.trade, |recipient| stop.has_recipient(recipient));
+        }
         // Replies that arrived while this task was busy must not count as timeouts.
         let now = reader.read_clock();
         while let Some(Ok((id, reply, received_at))) = requests.tasks.try_join_next() {
@@ -86,6 +90,9 @@ pub(crate) async fn run_driver(
                     inbox.close(stop_cause);
                     return;
                 };
+                if !has_block {
+                    dispatcher.tracker.insert_abandoned(session_guard.list_abandoned_trades());
+                }
                 dispatcher.adopt_network_delay(reader.get_directory().settings());
                 let mut delivery = Delivery::new(block.verified_at);
                 dispatcher.handle_block(reader.read_clock(), &block.results, &mut delivery);

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::SubmitError;
-use crate::delivery::QueuedTrade;
+use crate::delivery::{QueuedTrade, TradeStop};
 
 /// Wakes the driver only when it has something to do.
 #[derive(Default)]
@@ -19,6 +19,7 @@ pub(crate) struct Inbox {
 #[derive(Default)]
 struct InboxState {
     trades: Vec<QueuedTrade>,
+    stops: Vec<TradeStop>,
     wake_threshold: usize,
     /// Why the driver has stopped.
     stop_cause: Option<SubmitError>,
@@ -39,13 +40,21 @@ impl Inbox {
         Ok(())
     }
 
+    pub fn push_stop(&self, stop: TradeStop) {
+        self.lock_state().stops.push(stop);
+        self.notify.notify_one();
+    }
+
     pub fn find_stop_cause(&self) -> Option<SubmitError> {
         self.lock_state().stop_cause.clone()
     }
 
-    /// Exchanges the queued trades for the empty `trades`, whose allocation is reused.
-    pub fn take_trades(&self, trades: &mut Vec<QueuedTrade>) {
-        std::mem::swap(trades, &mut self.lock_state().trades);
+    /// Exchanges the queued trades for the empty `trades`, whose allocation is reused. Returns the stops,
+    /// which apply after those trades.
+    pub fn take_trades(&self, trades: &mut Vec<QueuedTrade>) -> Vec<TradeStop> {
+        let mut state = self.lock_state();
+        std::mem::swap(trades, &mut state.trades);
+        std::mem::take(&mut state.stops)
     }
 
     /// Drops the queued trades. With a `stop_cause`, later ones are refused.

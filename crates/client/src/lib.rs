@@ -6,6 +6,7 @@
 mod administration;
 mod awaiting;
 mod client;
+mod closed_sessions;
 mod connector;
 mod delivery;
 mod descriptors;

@@ -11,6 +11,7 @@ use hinterland_types::{Height, Name, Outcome};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 
+pub(crate) use self::search::{compute_result_heights, create_query};
 use crate::delivery::{Delivery, Duplicate, QueuedTrade};
 use crate::inbox::Inbox;
 use crate::reader::CancellationCache;

@@ -10,6 +10,7 @@ mod earlier_results;
 mod history;
 mod house_feed;
 mod monitoring;
+mod own_terms;
 mod query;
 mod screening;
 mod search;

@@ -95,13 +95,14 @@ impl Connection {
         let intent: Intent = serde_json::from_value(intent.into()).map_err(create_value_error)?;
         let (session, submission) = (self.session.clone(), submission.clone());
         let trades = unwrap_trades(trades);
+        let called_at = Instant::now();
         // Tasks start in any order. The lock is fair, and the first poll enters its queue.
         let mut queue_guard = Box::pin(maybe_done(self.queue_lock.clone().lock_owned()));
         queue_guard.as_mut().now_or_never();
         Ok(self.spawn_task(task_id, async move {
             session.connect_client().await?;
             queue_guard.as_mut().await;
-            submission.queue_trades(&session, trades, intent).await?;
+            submission.queue_trades(&session, trades, intent, called_at).await?;
             drop(queue_guard);
             submission.wait_for_outcomes(&session, false, Duration::from_millis(timeout_ms)).await
         }))

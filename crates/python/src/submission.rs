@@ -149,6 +149,7 @@ impl Submission {
         session: &Session,
         trades: Vec<Trade>,
         intent: Intent,
+        called_at: Instant,
     ) -> Result<(), Failure> {
         let first_indexes = find_first_indexes(&trades, intent)?;
         let client = session.connect_client().await?;
@@ -158,6 +159,7 @@ impl Submission {
         }
         let (sender, updates) = mpsc::unbounded_channel();
         let submitter = client.create_bulk_submitter(sender).with_intent(intent).with_superseding();
+        let submitter = submitter.with_call_time(called_at);
         let mut state =
             State { trades: vec![TradeState::Unknown; trades.len()], ..State::default() };
         for (index, trade) in trades.into_iter().enumerate() {

@@ -17,8 +17,11 @@ use hinterland_types::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+mod corrections;
 #[cfg(test)]
 mod tests;
+
+pub use self::corrections::SavedReceipts;
 
 const MAX_RECEIPT_BYTES: u64 = 16 << 20;
 const MAX_NAME_PREFIX_LENGTH: usize = 52;

@@ -133,6 +133,22 @@ struct SharedProof {
 }
 
 impl VerifiedResults {
+    /// Returns `results` as all the leaves of a block, without a check of `finality_proof`.
+    #[cfg(feature = "testing")]
+    pub fn create_unproven(
+        chain: &Chain,
+        finality_proof: FinalityProof,
+        results: Vec<ProvenResult>,
+    ) -> Self {
+        let digests = hash_results(results.iter().map(|r| (r.salt, r.as_result())));
+        let mut leaves = Vec::from_iter((0..).zip(digests));
+        leaves.push((results.len() as u32, Hash::ZERO));
+        let tree = PartialTree::new(leaves.len() as u32, leaves, &[]).expect("no leaf is missing");
+        let (chain_id, block_id) = (chain.id(), finality_proof.header().compute_id());
+        let proof = SharedProof { chain_id, block_id, finality_proof, epoch_proofs: vec![], tree };
+        Self { summary: None, results, proof: Arc::new(proof) }
+    }
+
     pub fn header(&self) -> &BlockHeader {
         self.proof.finality_proof.header()
     }

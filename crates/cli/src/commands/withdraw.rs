@@ -182,6 +182,8 @@ async fn withdraw_trade(
                         is_cancelled,
                     });
                 }
+                // Another process has replaced the terms since the lookup.
+                Resolution::Refused(result) if result.outcome() == Outcome::Mismatch => continue,
                 Resolution::Refused(result) => return Ok(explain_refusal(result.outcome())),
                 Resolution::Conflict(_) => {}
             }
@@ -218,7 +220,6 @@ async fn withdraw_trade(
 
 fn explain_refusal(outcome: Outcome) -> Status {
     let explanation = match outcome {
-        Outcome::Mismatch => "its pending terms have just been replaced; run the command again",
         Outcome::OutsideWindow => "its gate has closed; run the command again for the result",
         _ => "this member has no pending confirmation of it; see `hinterland open-items`",
     };

@@ -3,13 +3,14 @@
 //! A refused submission is retried when the other party has confirmed its terms, since a match needs
 //! no quota, or when another submission has a final result. Probes find quota that has another
 //! source, such as a higher limit. Its refusal is reported once nothing of
-//! this client can release quota, or no retry has succeeded within the timeout.
+//! this client can release quota, or no retry has succeeded within the timeout. One whose gate has closed
+//! is retried for the refusal that proves it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::{DetachedProof, Height, Outcome, Trade};
+use hinterland_types::{DetachedProof, Height, Outcome, QuarterHour, Slot, Trade};
 
 use super::{State, Tracker};
 use crate::resolution::{Resolution, ResultHandle};
@@ -23,6 +24,8 @@ const FIRST_CHECK_DELAY: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// A probe that meets no refusal is followed at once by one that is this much larger.
 const PROBE_GROWTH_FACTOR: usize = 4;
+/// How often a gate is probed that has closed unless the operators have extended it.
+const GATE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Durations count one block interval per block, so that a stall ends no retry.
 pub(super) struct QuotaRetries {
@@ -46,6 +49,9 @@ pub(super) struct QuotaRetries {
     probed_at: Duration,
     /// The size of the probe that is on its way, or 0 after a refusal.
     probe_size: usize,
+    /// No waiting submission has an earlier delivery.
+    first_delivery: QuarterHour,
+    next_gate_probe: Slot,
 }
 
 impl QuotaRetries {
@@ -62,6 +68,8 @@ impl QuotaRetries {
             is_checking: false,
             probed_at: Duration::ZERO,
             probe_size: 0,
+            first_delivery: QuarterHour(u32::MAX),
+            next_gate_probe: Slot(0),
         }
     }
 
@@ -137,6 +145,8 @@ impl<R> Tracker<R> {
             return updates.add_resolution(self.remove_entry(key), Resolution::Refused(result));
         }
         entry.state = State::OverQuota;
+        self.quota.first_delivery =
+            self.quota.first_delivery.min(entry.queued.trade.delivery_start);
         updates.add_over_quota(&entry.queued.recipient);
         self.quota.first_refusal_height.get_or_insert(result.height());
         let (block, index) = result.get_source();
@@ -156,6 +166,7 @@ impl<R> Tracker<R> {
     /// Runs after each block, which gave `final_count` submissions their final result.
     pub(super) fn poll_quota_retries(
         &mut self,
+        slot: Slot,
         final_count: usize,
         updates: &mut impl UpdateSink<R>,
     ) {
@@ -172,6 +183,7 @@ impl<R> Tracker<R> {
         };
         let oldest = Vec::from_iter(self.quota.waiting.values().take(retry_count).map(|w| w.0));
         oldest.into_iter().for_each(|key| self.retry_entry(key));
+        self.probe_gates(slot);
         if self.quota.waiting.len() == self.entries.len() {
             self.refuse_waiting(updates);
         }
@@ -180,6 +192,41 @@ impl<R> Tracker<R> {
             self.quota.first_refusal_height = None;
             self.quota.record_progress();
         }
+    }
+
+    /// Retries one submission of each delivery whose regular gate has closed at `slot`.
+    fn probe_gates(&mut self, slot: Slot) {
+        let last_closed = self.get_last_closed_delivery(slot);
+        if last_closed < self.quota.first_delivery || slot < self.quota.next_gate_probe {
+            return;
+        }
+        let next_probe_time = self.chain.get_slot_start(slot) + GATE_PROBE_INTERVAL;
+        self.quota.next_gate_probe = self.chain.get_slot_at(next_probe_time);
+        let mut deliveries = BTreeSet::new();
+        self.retry_deliveries(|delivery| delivery <= last_closed && deliveries.insert(delivery));
+    }
+
+    /// Handles the `outside_window` that the block of `slot` gave to `refused_delivery`.
+    pub(super) fn retry_closed_gates(&mut self, slot: Slot, refused_delivery: QuarterHour) {
+        let deliveries = self.quota.first_delivery..=self.get_last_closed_delivery(slot);
+        if deliveries.contains(&refused_delivery) {
+            self.retry_deliveries(|delivery| delivery <= refused_delivery);
+        }
+    }
+
+    fn retry_deliveries(&mut self, mut is_selected: impl FnMut(QuarterHour) -> bool) {
+        self.quota.first_delivery = QuarterHour(u32::MAX);
+        for key in Vec::from_iter(self.quota.waiting.values().map(|waiting| waiting.0)) {
+            match self.entries[key].queued.trade.delivery_start {
+                delivery if is_selected(delivery) => self.retry_entry(key),
+                delivery => self.quota.first_delivery = self.quota.first_delivery.min(delivery),
+            }
+        }
+    }
+
+    fn get_last_closed_delivery(&self, slot: Slot) -> QuarterHour {
+        let gate_closure = Duration::from_mins(self.chain.parameters().gate_closure_min.into());
+        QuarterHour::containing(self.chain.get_slot_start(slot) + gate_closure)
     }
 
     /// The time stands still while retries are on their way, as on a slow link.

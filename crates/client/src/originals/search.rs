@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use hinterland_api_types::{MAX_SEARCHED_TRADES, TradeQuery};
 use hinterland_client_core::submission::UpdateSink;
 use hinterland_types::{
-    BlockHeader, Chain, MAX_GATE_EXTENSION, Name, Outcome, ResultLocation, Timestamp, Trade,
+    Chain, Height, MAX_GATE_EXTENSION, Name, Outcome, ResultLocation, Slot, Timestamp, Trade,
 };
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -135,7 +135,8 @@ impl OriginalFetcher {
     async fn search_blocks(self: Arc<Self>, submissions: Vec<(QueuedTrade, Resolution)>) {
         let chain = self.reader.chain();
         let windows = submissions.iter().map(|(queued, answer)| {
-            compute_result_heights(&chain, &queued.trade, answer.result().header())
+            let header = answer.result().header();
+            compute_result_heights(&chain, &queued.trade, header.slot, header.height)
         });
         let window =
             windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
@@ -245,19 +246,24 @@ fn compute_first_pass_timeout(received_bytes: usize) -> Duration {
     FIRST_PASS_TIMEOUT + TIME_PER_BYTE * received_bytes.min(MAX_FIRST_PASS_BYTES) as u32
 }
 
-/// Returns the heights up to `header` at which a confirmation of `trade` can get a result. A slot has at most
-/// one block, which bounds the heights of the delivery window.
-fn compute_result_heights(chain: &Chain, trade: &Trade, header: &BlockHeader) -> Range<u64> {
+/// Returns the heights up to `height`, which is not after `slot`, at which a confirmation of `trade` can get a result.
+/// A slot has at most one block, which bounds the heights of the delivery window.
+pub(crate) fn compute_result_heights(
+    chain: &Chain,
+    trade: &Trade,
+    slot: Slot,
+    height: Height,
+) -> Range<u64> {
     let delivery = trade.delivery_start.start();
     let horizon = Duration::from_hours(24) * chain.parameters().delivery_horizon_days;
     let opened_at = Timestamp(delivery.0.saturating_sub(horizon.as_millis() as u64));
-    let slot_count = header.slot.0.saturating_sub(chain.get_slot_at(opened_at).0);
+    let slot_count = slot.0.saturating_sub(chain.get_slot_at(opened_at).0);
     // Only an expiry follows the last gate, and then only after an outage.
     let last_slot = chain.get_slot_at(delivery + MAX_GATE_EXTENSION);
-    header.height.0.saturating_sub(slot_count).max(1)..header.height.0.min(last_slot.0) + 1
+    height.0.saturating_sub(slot_count).max(1)..height.0.min(last_slot.0) + 1
 }
 
-fn create_query(trade: &Trade) -> TradeQuery {
+pub(crate) fn create_query(trade: &Trade) -> TradeQuery {
     let Trade { buyer, seller, ref trade_id, delivery_start, .. } = *trade;
     TradeQuery { buyer, seller, trade_id: trade_id.clone(), delivery_start: Some(delivery_start) }
 }

@@ -1,3 +1,4 @@
+mod corrected_rows;
 mod mismatch_report;
 mod receipts;
 mod sender;
@@ -6,7 +7,7 @@ mod statuses;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use hinterland_client::{ChainReader, Client, ClientOptions, ConfigError, Credentials};
@@ -16,6 +17,7 @@ use hinterland_trade_import::{
 };
 use hinterland_types::{Directory, Timestamp};
 
+use self::corrected_rows::mark_corrected_rows;
 use self::receipts::ReceiptOutput;
 use self::sender::FileSender;
 use self::statuses::report_statuses;
@@ -77,8 +79,12 @@ pub fn run(args: Args) -> Result<()> {
         let reader = ChainReader::new(identity.chain.clone(), Credentials::Anonymous, &options)?;
         runtime.spawn(report_stalls(reader));
     }
-    let TradeFile { trades, notices, .. } = runtime
-        .block_on(check_file(&args, &identity))
+    let (TradeFile { trades, notices, .. }, started_at) = runtime
+        .block_on(async {
+            let text = TradeText::decode(&read_trade_bytes(&args.file)?);
+            let read_at = Instant::now();
+            anyhow::Ok((check_file(&args, &identity, text).await?, read_at))
+        })
         .with_context(|| format!("nothing was sent from {}", args.file.display()))?;
     for notice in notices {
         eprintln!("{notice}");
@@ -91,7 +97,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let is_interrupted = intercept_termination()?;
     let output = ReceiptOutput::create(&args, &identity.chain)?;
-    let mut sender = FileSender::new(&args, &trades, output);
+    let mut sender = FileSender::new(&args, started_at, &trades, output);
     runtime.block_on(submit_file(&args, identity, &trades, &mut sender, &is_interrupted))?;
     let FileSender { statuses, output, write_error, .. } = sender;
     // A repeated row is sent once, and is reported with the result of its first occurrence.
@@ -103,10 +109,13 @@ pub fn run(args: Args) -> Result<()> {
     write_error.map_or(result, |error| Err(error.context(context)))
 }
 
-/// Reads the file. A network is needed only if it states a currency, or if the genesis file does not
+/// Parses the file. A network is needed only if it states a currency, or if the genesis file does not
 /// determine its trades.
-async fn check_file(args: &Args, Identity { chain, name, key }: &Identity) -> Result<TradeFile> {
-    let text = TradeText::decode(&read_trade_bytes(&args.file)?);
+async fn check_file(
+    args: &Args,
+    Identity { chain, name, key }: &Identity,
+    text: TradeText,
+) -> Result<TradeFile> {
     let read_rows = |directory: &Directory| {
         // A real run leaves the window to the ledger, which returns a trade's original result
         // even after its gate has closed.
@@ -159,15 +168,17 @@ async fn submit_file(
             true => Vec::new(),
             false => find_refused_trades(client.reader(), name, trades).await?,
         };
-        anyhow::Ok((client, refusals))
+        for (index, outcome) in refusals {
+            sender.statuses[index].outcome = Some(outcome);
+        }
+        let member = (client.reader(), name);
+        mark_corrected_rows(args, member, trades, &sender.output, &mut sender.statuses).await?;
+        anyhow::Ok(client)
     };
-    let (client, refusals) = tokio::select! {
+    let client = tokio::select! {
         result = preparation => result?,
         () = wait_until_interrupted(is_interrupted) => return Ok(()),
     };
-    for (index, outcome) in refusals {
-        sender.statuses[index].outcome = Some(outcome);
-    }
     sender.send_trades(&client, name, is_interrupted).await;
     Ok(())
 }

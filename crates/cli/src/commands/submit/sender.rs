@@ -20,6 +20,8 @@ const MAX_UNEXECUTED_TRADES: usize = 150_000;
 
 pub struct FileSender<'a> {
     args: &'a Args,
+    /// When the command read the file, which orders its trades among those of other processes.
+    started_at: std::time::Instant,
     trades: &'a TradeList,
     pub statuses: Vec<TradeStatus>,
     pub output: ReceiptOutput<'a>,
@@ -31,10 +33,16 @@ pub struct FileSender<'a> {
 }
 
 impl<'a> FileSender<'a> {
-    pub fn new(args: &'a Args, trades: &'a TradeList, output: ReceiptOutput<'a>) -> Self {
+    pub fn new(
+        args: &'a Args,
+        started_at: std::time::Instant,
+        trades: &'a TradeList,
+        output: ReceiptOutput<'a>,
+    ) -> Self {
         let statuses = vec![TradeStatus::default(); trades.trade_count()];
         Self {
             args,
+            started_at,
             trades,
             statuses,
             output,
@@ -49,7 +57,11 @@ impl<'a> FileSender<'a> {
         let timeout = self.args.connection.timeout(&client.reader().chain());
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let intent = if self.args.replace { Intent::Replace } else { Intent::Confirm };
-        let submitter = client.create_bulk_submitter(sender).with_intent(intent);
+        let submitter = client
+            .create_bulk_submitter(sender)
+            .with_intent(intent)
+            .with_call_time(self.started_at);
+        let withdrawer = submitter.clone().with_intent(Intent::Withdraw);
         let mut unsent_count = self.statuses.iter().filter(|s| s.outcome.is_none()).count();
         let (mut trade_count, mut next_index) = (unsent_count as u64, 0);
 
@@ -62,6 +74,8 @@ impl<'a> FileSender<'a> {
             while unsent_count > 0 && self.unexecuted_count < MAX_UNEXECUTED_TRADES {
                 if self.statuses[next_index].outcome.is_none() {
                     let trade = self.trades.get_trade(next_index);
+                    let is_withdrawal = self.statuses[next_index].is_withdrawal;
+                    let submitter = if is_withdrawal { &withdrawer } else { &submitter };
                     if let Err(error) = submitter.submit(trade, next_index as u64) {
                         let cause = describe_error(client, error);
                         eprintln!("error: {unsent_count} trades are not sent: {cause}");

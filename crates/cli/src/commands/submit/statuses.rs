@@ -17,6 +17,8 @@ pub struct TradeStatus {
     pub receipt_height: Height,
     /// Whether the ledger has executed it, even if it waits for quota.
     pub has_answer: bool,
+    /// Whether the row is sent as a withdrawal, because a restore has abandoned the earlier one.
+    pub is_withdrawal: bool,
     pub is_superseded: bool,
     pub is_cancelled: bool,
 }
@@ -104,6 +106,7 @@ fn explain_outcome(outcome: Option<Outcome>, is_replacement: bool) -> &'static s
             ": the price or the quantity exceeds the current limit; see `hinterland directory`"
         }
         Some(Outcome::OutsideWindow) => ": the gate has closed, or delivery is too far ahead",
-        Some(Outcome::Settled | Outcome::Duplicate(_) | Outcome::NotPending) => "",
+        Some(Outcome::NotPending) => ": this member withdrew the trade before a restore",
+        Some(Outcome::Settled | Outcome::Duplicate(_)) => "",
     }
 }

@@ -329,3 +329,37 @@ fn running_client_continues_unless_the_restore_abandons_its_blocks() {
     let chain = load_chain(workspace.resolve_path("net/genesis.json")).unwrap();
     assert!(kept.verify(&chain).is_ok() && lost.verify(&chain).is_err());
 }
+
+#[test]
+fn rerun_after_a_restore_does_not_confirm_rows_whose_correction_has_a_receipt() {
+    let workspace = start_minimal_devnet();
+    let submit = |name: &str, arguments: &str, status| {
+        let command = format!("submit --dir net --as {name} --receipts {name} --timeout-s 3");
+        workspace.run_command(&format!("{command} {arguments}"), status)
+    };
+    workspace.write_trades("kept.csv", &[("kept", "1")]);
+    workspace.write_trades("old.csv", &[("kept", "1"), ("withdrawn", "1"), ("replaced", "1")]);
+    workspace.write_trades("new.csv", &[("replaced", "2")]);
+    submit("utility-000", "kept.csv", 1);
+    back_up_network(&workspace);
+    submit("utility-000", "old.csv", 1);
+    let options =
+        "--as utility-000 --receipts utility-000 --buyer utility-000 --seller utility-001";
+    workspace.run_command(&format!("withdraw --dir net {options} kept withdrawn"), 0);
+    submit("exchange", "new.csv", 0);
+    submit("utility-000", "--replace new.csv", 0);
+
+    workspace.run_command("devnet down --dir net", 0);
+    copy_directory(&workspace, "backup", "net/data");
+    workspace.restore_network("");
+    start_nodes(&workspace, &workspace.list_node_names().join(" "));
+    wait_until_healthy(&workspace);
+    for _ in 0..2 {
+        let results = submit("utility-000", "old.csv", 1);
+        assert_eq!(results.list_results(), ["withdrawn", "not_pending", "conflict"]);
+    }
+    assert_eq!(
+        submit("utility-001", "old.csv", 1).list_results(),
+        ["conflict", "pending", "pending"]
+    );
+}

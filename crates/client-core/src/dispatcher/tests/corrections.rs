@@ -210,3 +210,24 @@ fn withdrawal_passes_the_unsigned_backlog() {
     let index = harness.sent.iter().position(|sent| sent.batch.intent() == Intent::Withdraw);
     assert!(signed_count < 50 && index == Some(signed_count), "{index:?} of {signed_count}");
 }
+
+#[test]
+fn delayed_replacement_joins_no_batch_that_ranks_below_the_terms_that_it_replaces() {
+    let mut harness = Harness::without_block(Default::default(), Default::default());
+    let calls = [
+        (500, "y", 1, Intent::Replace),
+        (500, "y", 2, Intent::Replace),
+        (2_000, "x", 1, Intent::Confirm),
+        (2_400, "x", 2, Intent::Replace),
+    ];
+    for ((time_ms, trade_id, price, intent), tag) in calls.into_iter().zip(0..) {
+        harness.time_ms = time_ms;
+        harness.submit_with_intent(harness.create_trade(trade_id, price), intent, tag);
+    }
+    harness.time_ms = 10_000;
+    harness.finalize_block(20, &[]);
+    harness.finalize_block(21, &[]);
+    (22..26).for_each(|slot| harness.execute_sent_batches(slot, &[]));
+    harness.pending_tags.sort();
+    assert_eq!(harness.pending_tags, [0, 1, 2, 3]);
+}

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use hinterland_types::testing::{Fixture, parse_name};
 use hinterland_types::*;
 
+use crate::clock::ChainClock;
 use crate::submission::QueuedTrade;
 use crate::testing::{TaggedUpdates, create_ledger, create_session, finalize_results};
 use crate::tracker::Tracker;
@@ -17,7 +18,7 @@ fn measure_cost_per_trade() {
     let fixture = Fixture::default();
     let signer = parse_name("exchange");
     let mut ledger = create_ledger(&fixture);
-    let mut tracker = Tracker::new(signer, Duration::ZERO, Duration::ZERO);
+    let mut tracker = Tracker::new(fixture.chain.clone(), signer, Duration::ZERO);
     let session = create_session();
     for slot in 1..=20 {
         let create_trade = |index| fixture.create_trade(&format!("{slot:016}-{index:019}"), 0, 1);
@@ -25,15 +26,16 @@ fn measure_cost_per_trade() {
         let start = Instant::now();
         for trade in trades {
             fixture.chain.genesis_directory().check_trade(signer, &trade).unwrap();
-            tracker.insert_trade(QueuedTrade { trade, intent: Default::default(), recipient: 0 });
+            let (intent, called_at) = (Intent::Confirm, Instant::now());
+            tracker.insert_trade(QueuedTrade { trade, intent, called_at, recipient: 0 });
         }
         let queue_time = start.elapsed() / TRADE_COUNT;
         let start = Instant::now();
+        let now = ChainClock::default().read_at(start, Duration::ZERO);
         let mut keys = Vec::new();
         let mut batches = Vec::new();
         while tracker.count_unsigned() > 0 {
-            let (batch_keys, trades, _) =
-                tracker.take_unsigned(MAX_BATCH_CONFIRMATIONS, hinterland_types::Slot(60));
+            let (batch_keys, trades, _) = tracker.take_unsigned(MAX_BATCH_CONFIRMATIONS, now);
             keys.extend(batch_keys);
             let content = BatchContent {
                 signer,

@@ -42,6 +42,7 @@ pub struct Harness {
     pub resolutions: BTreeMap<u64, Resolution>,
     pub pending_tags: Vec<u64>,
     pub duplicates: Vec<Duplicate<u64>>,
+    pub searched_tags: Vec<u64>,
     /// The answer to a read of the open items.
     pub open_trades: Vec<Trade>,
     pub open_item_read_count: usize,
@@ -86,6 +87,7 @@ impl Harness {
             resolutions: BTreeMap::new(),
             pending_tags: Vec::new(),
             duplicates: Vec::new(),
+            searched_tags: Vec::new(),
             open_trades: Vec::new(),
             open_item_read_count: 0,
             dispatcher: Dispatcher::new(epochs.clone(), name, key, options, &mut rand::rng()),
@@ -111,7 +113,8 @@ impl Harness {
     }
 
     pub fn submit_with_intent(&mut self, trade: Trade, intent: Intent, tag: u64) {
-        self.dispatcher.insert_trade(QueuedTrade { trade, intent, recipient: tag });
+        let called_at = self.read_clock().instant;
+        self.dispatcher.insert_trade(QueuedTrade { trade, intent, called_at, recipient: tag });
         self.exchange_requests();
     }
 
@@ -119,8 +122,8 @@ impl Harness {
     pub fn submit_trades(&mut self, tags: std::ops::Range<u64>) {
         for tag in tags {
             let trade = self.create_trade(&tag.to_string(), 100);
-            let intent = Intent::Confirm;
-            self.dispatcher.insert_trade(QueuedTrade { trade, intent, recipient: tag });
+            let (intent, called_at) = (Intent::Confirm, self.read_clock().instant);
+            self.dispatcher.insert_trade(QueuedTrade { trade, intent, called_at, recipient: tag });
         }
         self.exchange_requests();
     }
@@ -225,6 +228,7 @@ impl Harness {
         tracker.apply_checked_refusals(refusals, updates);
         let checked = tracker.take_required_reads().searches;
         for (queued, resolution) in reads.searches.into_iter().chain(checked) {
+            self.searched_tags.push(queued.recipient);
             updates.add_resolution(queued, resolution);
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hinterland_types::Outcome::{NotPending, QuotaExceeded, Settled};
+use hinterland_types::Outcome::{NotPending, OutsideWindow, QuotaExceeded, Settled};
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::{Batch, Intent, Parameters, Slot, Trade};
 
@@ -189,4 +189,24 @@ fn probes_find_quota_that_no_result_of_the_client_has_released() {
     run_slot(&mut harness, 34, &[batch]);
     confirmation_count = (35..55).map(|slot| run_slot(&mut harness, slot, &[])).sum();
     assert_eq!((confirmation_count, harness.pending_tags.len()), (30, 31));
+}
+
+#[test]
+fn submissions_behind_an_older_one_get_outside_window_when_their_gate_closes() {
+    const GATE_SLOT: u64 = 96 * 1_800;
+    let parameters = Parameters { pending_quota: 1, ..Default::default() };
+    let config = FixtureConfig { parameters, has_operators: false, ..Default::default() };
+    let options = DispatcherOptions { quota_timeout: Duration::MAX, ..Default::default() };
+    let mut harness = Harness::with_config(config, options);
+    for tag in 0..5 {
+        let mut trade = get_trade(&harness, tag);
+        trade.delivery_start.0 += u32::from(tag < 2);
+        harness.submit_trade(trade, tag);
+    }
+    harness.execute_sent_batches(2, &[]);
+    assert_eq!(run_slot(&mut harness, GATE_SLOT - 1, &[]), 0);
+    let counts =
+        Vec::from_iter((0..20).map(|index| run_slot(&mut harness, GATE_SLOT + index, &[])));
+    assert_eq!(counts[..4], [0, 1, 2, 0]);
+    assert_eq!(harness.list_outcomes(), [2, 3, 4].map(|tag| (tag, OutsideWindow)));
 }

@@ -274,3 +274,17 @@ fn the_mismatch_of_a_later_batch_does_not_resolve_pending_terms() {
     harness.execute_sent_batches(3, &[confirm_as_seller(&harness, "0")]);
     assert_eq!(harness.list_outcomes(), [(0, Settled)]);
 }
+
+#[test]
+fn old_terms_get_a_search_if_the_next_trade_settles_in_the_block_that_refuses_them() {
+    let mut harness = Harness::new();
+    let next = harness.create_trade("a", 100);
+    harness.submit_trade(next.clone(), 0);
+    harness.execute_sent_batches(2, &[]);
+    harness.submit_trade(Trade { delivery_start: QuarterHour(1), ..next.clone() }, 1);
+    harness.run_until(1_500);
+    let batches = [harness.sent[0].batch.clone(), harness.sign_as_seller(next)];
+    harness.finalize_block(3, &batches);
+    assert_eq!(harness.list_outcomes(), [(0, Settled), (1, Conflict)]);
+    assert_eq!(harness.searched_tags, [1]);
+}

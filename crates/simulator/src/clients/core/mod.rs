@@ -114,9 +114,11 @@ impl Cluster {
         }
         let trade = self.clients.trades[trade_index].to_trade(self.fixture, trade_index);
         self.clients.statistics.submission_count += 1;
+        let time = self.now();
         let client = self.get_core_client(index);
+        let (intent, called_at) = (Intent::Confirm, client.read_clock(time).instant);
         let recipient = trade_index as u64;
-        client.dispatcher.insert_trade(QueuedTrade { trade, intent: Intent::Confirm, recipient });
+        client.dispatcher.insert_trade(QueuedTrade { trade, intent, called_at, recipient });
         client.wake_threshold = client.wake_threshold.saturating_sub(1);
         if client.wake_threshold == 0 {
             self.schedule_poll(index, self.now());
