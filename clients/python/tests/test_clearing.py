@@ -84,7 +84,8 @@ def test_payout_order_is_valid_under_the_official_schema(cleared_devnet, tmp_pat
     details.write_text(f"participant,name,iban,bic\nutility-001,Müller & <Söhne>,NL91 ABNA 0417 1643 00,{bic}\n")
     session = ["--dir", cleared_devnet.directory, "--as", "auditor"]
     house = ["--house-name", "House", "--house-iban", "DE89370400440532013000", *(["--house-bic", bic] if bic else [])]
-    text = run_command("cycle", "payouts", *session, "--bank-details", details, *house, "second")
+    files = ["--bank-details", details, "--order-directory", tmp_path / "orders"]
+    text = run_command("cycle", "payouts", *session, *files, *house, "second")
     schema = xmlschema.XMLSchema(str(importlib.resources.files("sepaxml") / "schemas/pain.001.001.09.xsd"))
     order = schema.to_dict(text)["CstmrCdtTrfInitn"]
     [transfer] = order["PmtInf"][0]["CdtTrfTxInf"]

@@ -1,11 +1,10 @@
 //! Reads the transactions of an ISO 20022 statement (camt.053) or notification (camt.054).
-//!
-//! Elements are found by their local names, which versions 2 to 13 share.
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use hinterland_types::{Amount, MAX_PAYMENT_AMOUNT, PaymentDirection};
-use roxmltree::{Document, Node};
+use anyhow::{Context, Result, bail, ensure};
+use hinterland_types::{Amount, PaymentDirection};
+use roxmltree::Node;
 
+use crate::xml::{find_node, find_text, get_text, list_nodes, parse_amount, parse_document};
 use crate::{Iban, format_amount};
 
 /// What banks write in place of a reference that they lack.
@@ -36,8 +35,7 @@ pub struct BankTransaction {
 /// The file must report on the account `house_iban`. Its entries for other accounts are excluded.
 pub fn parse_statement(bytes: &[u8], house_iban: &Iban) -> Result<Vec<BankTransaction>> {
     let text = encoding_rs::UTF_8.decode(bytes).0;
-    let document = Document::parse(text.trim_start())
-        .map_err(|error| anyhow!("it is not well-formed XML: {error}"))?;
+    let document = parse_document(&text)?;
     let reports = Vec::from_iter(document.descendants().filter(|node| {
         let parent_name = node.parent().map_or("", |parent| parent.tag_name().name());
         matches!(
@@ -193,15 +191,6 @@ impl BankTransaction {
     }
 }
 
-fn parse_amount(node: Node) -> Result<(Amount, String)> {
-    let text = get_text(node).unwrap_or_default();
-    let amount =
-        text.parse().ok().filter(|amount| (Amount(0)..=MAX_PAYMENT_AMOUNT).contains(amount));
-    let amount =
-        amount.with_context(|| format!("Amt {text:?} is not an amount such as 1234.56"))?;
-    Ok((amount, node.attribute("Ccy").context("Amt has no attribute Ccy")?.trim().into()))
-}
-
 fn parse_direction(node: Node) -> Result<Option<PaymentDirection>> {
     Ok(match find_text(node, &["CdtDbtInd"]).as_deref() {
         Some("CRDT") => Some(PaymentDirection::FromParticipant),
@@ -213,27 +202,4 @@ fn parse_direction(node: Node) -> Result<Option<PaymentDirection>> {
 
 fn find_reference(node: Node, path: &str) -> Option<String> {
     find_text(node, &[path]).filter(|text| !PLACEHOLDERS.contains(&&*text.to_ascii_uppercase()))
-}
-
-/// Returns the descendants of `node` at `path`, such as `RmtInf/Ustrd`.
-fn list_nodes<'a>(node: Node<'a, 'a>, path: &str) -> Vec<Node<'a, 'a>> {
-    path.split('/').fold(vec![node], |parents, name| {
-        let children = parents.iter().flat_map(Node::children);
-        children.filter(|child| child.tag_name().name() == name).collect()
-    })
-}
-
-fn find_node<'a>(node: Node<'a, 'a>, paths: &[&str]) -> Option<Node<'a, 'a>> {
-    paths.iter().find_map(|path| list_nodes(node, path).first().copied())
-}
-
-fn find_text(node: Node, paths: &[&str]) -> Option<String> {
-    find_node(node, paths).and_then(get_text)
-}
-
-/// Returns the element's text with single spaces, unless it is blank. A comment may interrupt it.
-fn get_text(node: Node) -> Option<String> {
-    let text: String =
-        node.children().filter(Node::is_text).filter_map(|part| part.text()).collect();
-    Some(Vec::from_iter(text.split_whitespace()).join(" ")).filter(|text| !text.is_empty())
 }

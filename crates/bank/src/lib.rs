@@ -5,9 +5,11 @@ mod bank_details;
 mod camt;
 mod cycle_csv;
 mod matching;
+mod ordered_payouts;
 mod pain;
 mod payment_csv;
 mod table;
+mod xml;
 
 use hinterland_types::{Amount, CENT};
 
@@ -15,6 +17,7 @@ pub use self::bank_details::{BankAccount, Bic, HolderName, Iban, parse_bank_deta
 pub use self::camt::{BankTransaction, parse_statement};
 pub use self::cycle_csv::write_cycle_csv;
 pub use self::matching::{ObligationIndex, UnmatchedTransaction, split_into_actions};
+pub use self::ordered_payouts::{OrderedTransfer, compute_unrecorded_amount, parse_payout_order};
 pub use self::pain::{PayoutOrder, write_payout_order};
 pub use self::payment_csv::{
     PaymentFileOptions, parse_payments, parse_transfers, write_unmatched_csv,

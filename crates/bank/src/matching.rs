@@ -55,6 +55,14 @@ impl ObligationIndex<'_> {
             return Err(format!("its currency is {currency}, not {}", self.currency));
         }
         let reference = find_quoted_reference(texts)?;
+        let (participant, cycle) = self.resolve_reference(reference).ok_or_else(|| {
+            format!("reference {reference} is not of this chain, or is from before a restore")
+        })?;
+        Ok((participant, cycle.cycle))
+    }
+
+    /// Returns the participant and the cycle that `reference` names, whether or not they have an obligation.
+    pub fn resolve_reference(&self, reference: ObligationReference) -> Option<(Name, &Cycle)> {
         let participant = self.participants.get(reference.participant_index as usize);
         let cycle = self.cycles.get((reference.cycle_number as usize).wrapping_sub(1));
         let is_named = |&(&participant, cycle): &(&Name, &Cycle)| {
@@ -62,12 +70,7 @@ impl ObligationIndex<'_> {
                 ((cycle.cycle_number, cycle.cycle), (reference.participant_index, participant));
             ObligationReference::new(self.chain_id, cycle, participant) == reference
         };
-        match participant.zip(cycle).filter(is_named) {
-            Some((&participant, cycle)) => Ok((participant, cycle.cycle)),
-            None => Err(format!(
-                "reference {reference} is not of this chain, or is from before a restore"
-            )),
-        }
+        participant.zip(cycle).filter(is_named).map(|(&participant, cycle)| (participant, cycle))
     }
 }
 

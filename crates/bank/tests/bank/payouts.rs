@@ -62,3 +62,31 @@ fn order_pays_only_what_is_unpaid_and_needs_each_account() {
         ("the bank details have no row for utility-001", 0)
     );
 }
+
+#[test]
+fn transfer_is_unrecorded_unless_its_own_or_a_repeated_obligation_covers_it() {
+    let [_, mut payout, _] = list_obligations()[..] else { panic!("the cycle has three lines") };
+    let abandoned =
+        ObligationReference::new(CHAIN_ID, (2, parse_name("tuesday")), (1, payout.participant));
+    let create_transfer = |(reference, amount)| OrderedTransfer {
+        message_id: "M-1".into(),
+        reference,
+        amount: parse_amount(amount),
+        iban: "NL91ABNA0417164300".parse().unwrap(),
+    };
+    let transfers = [(payout.reference, "1000"), (abandoned, "700")].map(create_transfer);
+    for (amount, paid_amount, first_new_cycle_number, expected) in [
+        ("1700", "0", 1, "700"),
+        ("1700", "1000", 1, "700"),
+        ("1700", "1400", 1, "300"),
+        ("1700", "1700", 1, "0"),
+        ("600", "600", 1, "1100"),
+        ("1700", "1700", 2, "700"),
+        ("1000", "0", 3, "0"),
+    ] {
+        payout.obligation.amount = parse_amount(amount);
+        payout.obligation.paid_amount = parse_amount(paid_amount);
+        let actual = compute_unrecorded_amount(&transfers, &[payout], first_new_cycle_number);
+        assert_eq!(actual, parse_amount(expected), "{paid_amount} of {amount}");
+    }
+}

@@ -1,6 +1,7 @@
 //! The clearing house's commands.
 
 mod bank;
+mod payouts;
 mod three_days;
 
 use crate::harness::Workspace;
