@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let (mut rows, mut unmatched) = (Vec::new(), Vec::new());
         for result in index.match_transactions(transactions) {
             match result {
-                Ok(row) => rows.push(row),
+                Ok(matched) => rows.push(matched.row),
                 Err(transaction) => unmatched.push(("statement.xml".into(), transaction)),
             }
         }

@@ -5,9 +5,9 @@
 | Question | Decision | Reason |
 |---|---|---|
 | The reference of an obligation | ISO 11649, from the chain id, the cycle's number and the member's index | A cycle id with a member's name exceeds 35 characters, and `_` is outside the SEPA character set. Check digits turn a typing error into an unmatched entry instead of another member's payment |
-| What the import looks at | The reference only, never an obligation's status | The same entry then gives the same row every time, and only the ledger decides what is a repetition |
+| What the import looks at | The references of a row follow from the file alone. The books only decide whether the row is proposed | The same entry gives the same references every time, and the ledger decides what is a repetition. At first the import ignored the books, and [booked a charge as a payout](../bugs/bank-entry-booked-wrongly.md) |
 | The key of an entry | `AcctSvcrRef`, never `NtryRef` | A bank may number `NtryRef` within one statement |
-| The key of one of an entry's transactions | Its own reference, or the entry's with its obligation | An index would differ if a notification and a statement order them differently |
+| The key of one of an entry's transactions | Both its own reference and the entry's, with its obligation in a batch | An index would differ if a notification and a statement order them differently |
 | The message id of an order | The same for every export of a cycle | An id that follows the content would change after a partial import, and the bank would pay the rest twice |
 | XML | `roxmltree` to read, `quick-xml` to write | Elements are found by local name, so one reader serves the versions. Types generated from a schema would bind it to one |
 
@@ -52,4 +52,4 @@ A restore can abandon a cycle, or only the record of its payouts, and the export
 | A marker file | A second operator's machine lacks it, and a backup can hold it |
 | **Refuse every export until the command names the latest restore's epoch** | Chosen. It has no state, and a script that names one epoch stops at the next restore |
 
-An operator who confirms without reconciling can still pay twice.
+An operator who confirmed without reconciling could still pay twice, so the command now also [keeps its orders](../bugs/payout-ordered-twice.md).

@@ -14,6 +14,7 @@ mod error;
 mod feed;
 mod history;
 mod lookup;
+mod payments;
 mod search;
 mod settlements;
 
@@ -28,6 +29,7 @@ pub use self::error::*;
 pub use self::feed::*;
 pub use self::history::*;
 pub use self::lookup::*;
+pub use self::payments::*;
 pub use self::search::*;
 pub use self::settlements::*;
 

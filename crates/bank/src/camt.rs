@@ -1,7 +1,7 @@
 //! Reads the transactions of an ISO 20022 statement (camt.053) or notification (camt.054).
 
 use anyhow::{Context, Result, bail, ensure};
-use hinterland_types::{Amount, PaymentDirection};
+use hinterland_types::{Amount, DeliveryDay, PaymentDirection};
 use roxmltree::Node;
 
 use crate::xml::{find_node, find_text, get_text, list_nodes, parse_amount, parse_document};
@@ -10,15 +10,27 @@ use crate::{Iban, format_amount};
 /// What banks write in place of a reference that they lack.
 const PLACEHOLDERS: [&str; 3] = ["NONREF", "NOTPROVIDED", "NOT PROVIDED"];
 
+/// The subfamilies of `BkTxCd` that mark the bank's own charges, interest and taxes.
+const CHARGE_CODES: [&str; 6] = ["CHRG", "FEES", "COMM", "COMT", "INTR", "TAXE"];
+/// Those that mark a return or a reversal.
+const RETURN_CODES: [&str; 5] = ["RRTN", "ARET", "UPDD", "RPCR", "RCDD"];
+
 /// An entry, or one transaction of an entry that books several.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct BankTransaction {
     /// The position of the entry in its file, counted from 1.
     pub entry_number: usize,
-    /// `AcctSvcrRef`.
+    /// The position of the entry's statement or notification in its file.
+    pub report_index: usize,
+    /// The `AcctSvcrRef` of the transaction, or else of its entry.
     pub bank_reference: Option<String>,
+    /// The `AcctSvcrRef` of the entry, if that is not `bank_reference`.
+    pub entry_reference: Option<String>,
     /// Whether other transactions of the entry have the same `bank_reference`.
     pub shares_reference: bool,
+    /// Whether other transactions have the same `entry_reference`.
+    pub shares_entry_reference: bool,
+    pub booking_date: Option<DeliveryDay>,
     /// A credit to the house's account is `from_participant`.
     pub direction: PaymentDirection,
     pub amount: Amount,
@@ -46,18 +58,33 @@ pub fn parse_statement(bytes: &[u8], house_iban: &Iban) -> Result<Vec<BankTransa
     ensure!(!reports.is_empty(), "it holds no statement (camt.053) and no notification (camt.054)");
     let (mut transactions, mut other_accounts) = (Vec::new(), Vec::new());
     let mut entry_numbers = 1..;
-    for &report in &reports {
+    for (report_index, &report) in reports.iter().enumerate() {
         let get_line = |node: Node| document.text_pos_at(node.range().start).row;
         let account = find_text(report, &["Acct/Id/IBAN", "Acct/Id/Othr/Id"]);
         let account = account.with_context(|| {
             format!("the statement in line {} has no Acct/Id", get_line(report))
         })?;
         let other_account = Some(account).filter(|account| !house_iban.matches_account(account));
+        let (first_index, mut booked_change) = (transactions.len(), 0);
         for (entry, entry_number) in list_nodes(report, "Ntry").into_iter().zip(&mut entry_numbers)
         {
-            let parts = parse_entry(entry, entry_number, other_account.as_deref())
+            let parts = parse_entry(entry, (report_index, entry_number), other_account.as_deref())
                 .with_context(|| format!("entry {entry_number} in line {}", get_line(entry)))?;
+            if find_status(entry).is_some_and(|status| status == "BOOK") {
+                booked_change += parts.iter().map(BankTransaction::get_change).sum::<i128>();
+            }
             transactions.extend(parts);
+        }
+        let balance_change = find_balance_change(report)
+            .with_context(|| format!("a balance of the statement in line {}", get_line(report)))?;
+        if let Some(balance_change) = balance_change.filter(|&change| change != booked_change) {
+            let [booked, stated] =
+                [booked_change, balance_change].map(|change| format_amount(Amount(change)));
+            for transaction in &mut transactions[first_index..] {
+                transaction.exclusion.get_or_insert_with(|| {
+                    format!("the booked entries of its statement add up to {booked}, and the balances differ by {stated}")
+                });
+            }
         }
         other_accounts.extend(other_account);
     }
@@ -70,18 +97,58 @@ pub fn parse_statement(bytes: &[u8], house_iban: &Iban) -> Result<Vec<BankTransa
     Ok(transactions)
 }
 
+/// Returns the closing booked balance less the opening one, unless the statement lacks one or has several.
+fn find_balance_change(report: Node) -> Result<Option<i128>> {
+    let balances = list_nodes(report, "Bal");
+    let find_balance = |code: &str| -> Result<_> {
+        let has_code = |&&balance: &&Node| {
+            find_text(balance, &["Tp/CdOrPrtry/Cd"]).is_some_and(|text| text == code)
+        };
+        let [&balance] = Vec::from_iter(balances.iter().filter(has_code))[..] else {
+            return Ok(None);
+        };
+        let (amount, _) = parse_amount(find_node(balance, &["Amt"]).context("it has no Amt")?)?;
+        Ok(Some(
+            parse_direction(balance)?.context("it has no CdtDbtInd")?.get_cash_change(amount).0,
+        ))
+    };
+    let opening = find_balance("OPBD")?.or(find_balance("PRCD")?);
+    Ok(opening.zip(find_balance("CLBD")?).map(|(opening, closing)| closing - opening))
+}
+
+fn find_status(entry: Node) -> Option<String> {
+    find_text(entry, &["Sts/Cd", "Sts/Prtry", "Sts"])
+}
+
+/// Returns why the bank transaction code of an entry or a transaction rules out a payment.
+fn find_code_exclusion(node: Node) -> Option<String> {
+    let code = find_text(node, &["BkTxCd/Domn/Fmly/SubFmlyCd"])?;
+    let is_charge = CHARGE_CODES
+        .contains(&&*code)
+        .then(|| format!("it is a charge, interest or a tax ({code})"));
+    is_charge.or_else(|| {
+        RETURN_CODES.contains(&&*code).then(|| format!("it returns an earlier payment ({code})"))
+    })
+}
+
 fn parse_entry(
     entry: Node,
-    entry_number: usize,
+    (report_index, entry_number): (usize, usize),
     other_account: Option<&str>,
 ) -> Result<Vec<BankTransaction>> {
     let (amount, currency) = parse_amount(find_node(entry, &["Amt"]).context("it has no Amt")?)?;
-    let status = find_text(entry, &["Sts/Cd", "Sts/Prtry", "Sts"]).context("it has no Sts")?;
+    let status = find_status(entry).context("it has no Sts")?;
+    let booking_date = find_text(entry, &["BookgDt/Dt", "BookgDt/DtTm"]);
+    let booking_date = booking_date.map(|text| text.get(..10).unwrap_or(&text).parse()).transpose();
     let details = list_nodes(entry, "NtryDtls/TxDtls");
     let mut whole = BankTransaction {
         entry_number,
+        report_index,
         bank_reference: find_reference(entry, "AcctSvcrRef"),
+        entry_reference: None,
         shares_reference: false,
+        shares_entry_reference: details.len() > 1,
+        booking_date: booking_date.context("BookgDt")?,
         direction: parse_direction(entry)?.context("it has no CdtDbtInd")?,
         amount,
         currency,
@@ -94,12 +161,12 @@ fn parse_entry(
         } else if matches!(find_text(entry, &["RvslInd"]).as_deref(), Some("true" | "1")) {
             Some("it reverses an earlier entry".into())
         } else {
-            None
+            find_code_exclusion(entry)
         },
     };
     let parts = details.iter().map(|&detail| parse_part(&whole, detail));
     let parts: Option<Vec<_>> = parts.collect::<Result<_>>()?;
-    let get_change = |part: &BankTransaction| part.direction.get_cash_change(part.amount).0;
+    let get_change = BankTransaction::get_change;
     if details.len() <= 1 {
         // The texts of one transaction say nothing about the rest of a batch.
         let batch_counts = Vec::from_iter(
@@ -122,8 +189,6 @@ fn parse_entry(
         }
         whole.texts.extend(find_text(entry, &["AddtlNtryInf"]));
         if let Some(&detail) = details.first() {
-            whole.bank_reference =
-                whole.bank_reference.or(find_reference(detail, "Refs/AcctSvcrRef"));
             whole.add_details(detail);
         }
         return Ok(vec![whole]);
@@ -133,7 +198,10 @@ fn parse_entry(
             let mut references =
                 Vec::from_iter(parts.iter().map(|part| part.bank_reference.clone()));
             references.sort_unstable();
+            // Otherwise the entry's reference with a suffix may be that of another transaction.
+            let has_own_references = parts.iter().all(|part| part.entry_reference.is_some());
             for part in &mut parts {
+                part.entry_reference.take_if(|_| !has_own_references);
                 let first = references.partition_point(|other| *other < part.bank_reference);
                 part.shares_reference = references.get(first + 1) == Some(&part.bank_reference);
             }
@@ -157,7 +225,6 @@ fn parse_part(entry: &BankTransaction, detail: Node) -> Result<Option<BankTransa
         return Ok(None);
     };
     let mut part = BankTransaction {
-        bank_reference: find_reference(detail, "Refs/AcctSvcrRef").or(entry.bank_reference.clone()),
         direction: parse_direction(detail)?.unwrap_or(entry.direction),
         amount,
         ..entry.clone()
@@ -167,7 +234,16 @@ fn parse_part(entry: &BankTransaction, detail: Node) -> Result<Option<BankTransa
 }
 
 impl BankTransaction {
+    /// Returns the change of the house's bank balance.
+    pub(crate) fn get_change(&self) -> i128 {
+        self.direction.get_cash_change(self.amount).0
+    }
+
     fn add_details(&mut self, detail: Node) {
+        if let Some(own) = find_reference(detail, "Refs/AcctSvcrRef") {
+            self.entry_reference =
+                self.bank_reference.replace(own.clone()).filter(|other| *other != own);
+        }
         let name_paths = match self.direction {
             PaymentDirection::FromParticipant => ["RltdPties/Dbtr/Pty/Nm", "RltdPties/Dbtr/Nm"],
             PaymentDirection::ToParticipant => ["RltdPties/Cdtr/Pty/Nm", "RltdPties/Cdtr/Nm"],
@@ -188,6 +264,7 @@ impl BankTransaction {
         if find_node(detail, &["RtrInf"]).is_some() {
             self.exclusion.get_or_insert("it returns an earlier payment".into());
         }
+        self.exclusion = self.exclusion.take().or_else(|| find_code_exclusion(detail));
     }
 }
 

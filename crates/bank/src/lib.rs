@@ -8,6 +8,7 @@ mod matching;
 mod ordered_payouts;
 mod pain;
 mod payment_csv;
+mod screening;
 mod table;
 mod xml;
 
@@ -16,12 +17,15 @@ use hinterland_types::{Amount, CENT};
 pub use self::bank_details::{BankAccount, Bic, HolderName, Iban, parse_bank_details};
 pub use self::camt::{BankTransaction, parse_statement};
 pub use self::cycle_csv::write_cycle_csv;
-pub use self::matching::{ObligationIndex, UnmatchedTransaction, split_into_actions};
+pub use self::matching::{
+    MatchedTransaction, ObligationIndex, UnmatchedTransaction, split_into_actions,
+};
 pub use self::ordered_payouts::{OrderedTransfer, compute_unrecorded_amount, parse_payout_order};
 pub use self::pain::{PayoutOrder, write_payout_order};
 pub use self::payment_csv::{
     PaymentFileOptions, parse_payments, parse_transfers, write_unmatched_csv,
 };
+pub use self::screening::PaymentScreen;
 
 /// Writes whole cents with two decimals, and any other amount with five.
 pub fn format_amount(amount: Amount) -> String {

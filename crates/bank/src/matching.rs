@@ -1,21 +1,28 @@
 //! Turns bank transactions into payments of obligations.
 //!
-//! The result depends on no obligation's status. The same entry therefore always gives the same
-//! payment, and the ledger alone decides whether it is a repetition.
+//! The result depends on no obligation's status, so the same entry always gives the same references.
+//! [`crate::PaymentScreen`] then compares the payments with the books.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use hinterland_types::{
     AdminAction, ChainId, Currency, Cycle, MAX_ACTION_BYTES, MAX_ROW_COUNT, Name,
-    ObligationReference, PaymentRow, encode,
+    ObligationReference, PaymentRow, encode, normalize_payment_reference,
 };
 
 use crate::{BankTransaction, format_amount};
 
+/// A transaction with the payment that it describes.
+#[derive(Debug)]
+pub struct MatchedTransaction {
+    pub transaction: BankTransaction,
+    pub row: PaymentRow,
+}
+
 /// A transaction that pays no obligation. Its `bank_reference` is unique within its entry.
 #[derive(Debug)]
 pub struct UnmatchedTransaction {
-    pub transaction: BankTransaction,
+    pub transaction: Box<BankTransaction>,
     pub reason: String,
 }
 
@@ -34,15 +41,20 @@ impl ObligationIndex<'_> {
     pub fn match_transactions(
         &self,
         mut transactions: Vec<BankTransaction>,
-    ) -> Vec<Result<PaymentRow, UnmatchedTransaction>> {
+    ) -> Vec<Result<MatchedTransaction, UnmatchedTransaction>> {
         add_reference_suffixes(&mut transactions);
-        let mut results = Vec::new();
-        for transaction in transactions {
+        exclude_repeated_references(&mut transactions);
+        let match_transaction = |transaction| {
             let row = (self.find_obligation(&transaction))
                 .and_then(|(participant, cycle)| create_row(&transaction, participant, cycle));
-            results.push(row.map_err(|reason| UnmatchedTransaction { transaction, reason }));
-        }
-        results
+            match row {
+                Ok(row) => Ok(MatchedTransaction { transaction, row }),
+                Err(reason) => {
+                    Err(UnmatchedTransaction { transaction: Box::new(transaction), reason })
+                }
+            }
+        };
+        transactions.into_iter().map(match_transaction).collect()
     }
 
     /// Returns the participant and the cycle of the reference that `transaction` quotes.
@@ -77,20 +89,56 @@ impl ObligationIndex<'_> {
 /// Makes the references of an entry's transactions distinct. A suffix depends neither on the chain
 /// nor on the order of the transactions, so one that was recorded by hand keeps it once it matches.
 fn add_reference_suffixes(transactions: &mut [BankTransaction]) {
-    let mut sharing = Vec::from_iter(transactions.iter_mut().filter(|part| part.shares_reference));
-    sharing.sort_by_key(|part| {
-        (part.direction.get_cash_change(part.amount), part.exclusion.is_some())
+    let mut sorted = Vec::from_iter(transactions);
+    sorted.sort_by_cached_key(|part| {
+        (part.get_change(), part.exclusion.is_some(), part.bank_reference.clone())
     });
     let mut occurrence_counts = HashMap::new();
-    for BankTransaction { entry_number, bank_reference, amount, texts, .. } in sharing {
-        let Some(reference) = bank_reference else { continue };
-        *reference += &match find_quoted_reference(texts) {
+    for part in sorted {
+        let suffix = match find_quoted_reference(&part.texts) {
             Ok(quoted) => format!("/{}-{}", quoted.cycle_number, quoted.participant_index),
-            Err(_) => format!("/{}", format_amount(*amount)),
+            Err(_) => format!("/{}", format_amount(part.amount)),
         };
-        let count = occurrence_counts.entry((*entry_number, reference.clone())).or_insert(0);
-        *count += 1;
-        *reference += &format!("-{count}");
+        let shared = [
+            part.bank_reference.as_mut().filter(|_| part.shares_reference),
+            part.entry_reference.as_mut().filter(|_| part.shares_entry_reference),
+        ];
+        for reference in shared.into_iter().flatten() {
+            *reference += &suffix;
+            let count =
+                occurrence_counts.entry((part.entry_number, reference.clone())).or_insert(0);
+            *count += 1;
+            *reference += &format!("-{count}");
+        }
+    }
+}
+
+/// Excludes a payment that has the reference of an earlier one of its statement, because the ledger would
+/// take it for a repetition. It gets a reference under which the operators can record it.
+fn exclude_repeated_references(transactions: &mut [BankTransaction]) {
+    let mut entry_numbers = HashMap::new();
+    let mut assigned = HashSet::new();
+    for part in transactions.iter_mut().filter(|part| part.exclusion.is_none()) {
+        let mut find_earlier = |reference: &Option<String>| {
+            let key = (part.report_index, normalize_payment_reference(reference.as_ref()?));
+            let earlier_number = *entry_numbers.entry(key).or_insert(part.entry_number);
+            (earlier_number != part.entry_number).then_some(earlier_number)
+        };
+        let (own_match, entry_match) =
+            (find_earlier(&part.bank_reference), find_earlier(&part.entry_reference));
+        let Some(earlier_number) = own_match.or(entry_match) else { continue };
+        part.exclusion = Some(format!(
+            "it has the AcctSvcrRef of entry {earlier_number}; record it if it is a further payment"
+        ));
+        part.entry_reference = None;
+        if let Some(reference) = part.bank_reference.as_mut().filter(|_| own_match.is_some()) {
+            let mut candidates = (2..).map(|count| format!("{reference}/{count}"));
+            *reference = candidates
+                .find(|text| {
+                    assigned.insert((part.report_index, normalize_payment_reference(text)))
+                })
+                .expect("the range is endless");
+        }
     }
 }
 
@@ -110,14 +158,20 @@ fn create_row(
     cycle: Name,
 ) -> Result<PaymentRow, String> {
     let reference = transaction.bank_reference.as_ref().ok_or("it has no AcctSvcrRef")?;
+    let parse_reference =
+        |text: &String| text.parse().map_err(|error| format!("AcctSvcrRef: {error}"));
     let row = PaymentRow {
         participant,
         direction: transaction.direction,
         amount: transaction.amount,
-        reference: reference.parse().map_err(|error| format!("AcctSvcrRef: {error}"))?,
+        reference: parse_reference(reference)?,
+        other_references: transaction
+            .entry_reference
+            .iter()
+            .map(parse_reference)
+            .collect::<Result<_, _>>()?,
+        booking_date: transaction.booking_date,
         cycle: Some(cycle),
-        other_references: Vec::new(),
-        booking_date: None,
         allow_similar_reference: false,
     };
     row.check_values().map(|()| row).map_err(|error| error.to_string())

@@ -6,12 +6,25 @@ use std::io::Write;
 use anyhow::{Context, Result, bail, ensure};
 use hinterland_reports::escape_formula;
 use hinterland_trade_import::{DecimalMark, NumberFormat, is_scientific_notation, normalize_name};
-use hinterland_types::{Name, PaymentDirection, PaymentRow, TransferRow};
+use hinterland_types::{
+    Name, PaymentDirection, PaymentReference, PaymentRow, TransferRow, normalize_payment_reference,
+};
 
 use crate::table::Table;
 use crate::{UnmatchedTransaction, format_amount};
 
-const COLUMNS: [&str; 6] = ["participant", "direction", "amount", "reference", "cycle", "currency"];
+const COLUMNS: [&str; 8] = [
+    "participant",
+    "direction",
+    "amount",
+    "reference",
+    "cycle",
+    "currency",
+    "other_reference",
+    "booking_date",
+];
+/// The index in [`COLUMNS`] before which `unmatched.csv` has the columns that explain a row.
+const EXPLANATION_INDEX: usize = 6;
 
 // A doc comment would replace the command's help text.
 #[derive(Default, clap::Args)]
@@ -27,19 +40,17 @@ pub struct PaymentFileOptions {
     pub currency: Option<String>,
 }
 
-/// Reads the columns `participant`, `direction`, `amount`, `reference` and optionally `cycle`.
+/// Reads the columns `participant`, `direction`, `amount`, `reference` and optionally `cycle`,
+/// `other_reference` and `booking_date`.
 pub fn parse_payments(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec<PaymentRow>> {
     let table = Table::parse(bytes, COLUMNS, 4)?;
     let number_format = options.check_table(&table, 2)?;
-    let parse_row = |[participant, direction, amount, reference, cycle, currency]: &[String; 6]| {
+    let parse_row = |cells: &[String; 8]| {
+        let [participant, direction, amount, reference, cycle, currency, other, date] = cells;
         options.check_currency(currency)?;
-        ensure!(
-            !is_scientific_notation(reference),
-            "reference {reference:?} is in scientific notation, so a spreadsheet may have rounded it"
-        );
+        let other = Some(other).filter(|text| !text.is_empty());
+        let date = Some(date).filter(|text| !text.is_empty());
         let row = PaymentRow {
-            other_references: Vec::new(),
-            booking_date: None,
             allow_similar_reference: false,
             participant: participant.parse().context("participant")?,
             direction: match normalize_name(direction).as_str() {
@@ -50,11 +61,15 @@ pub fn parse_payments(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec<
                 }
             },
             amount: number_format.parse_number(amount).context("amount")?,
-            reference: reference
-                .strip_prefix('\'')
-                .unwrap_or(reference)
-                .parse()
-                .context("reference")?,
+            reference: parse_reference(reference)?,
+            other_references: other
+                .into_iter()
+                .map(|text| parse_reference(text))
+                .collect::<Result<_>>()?,
+            booking_date: date
+                .map(|text| strip_text_mark(text).parse())
+                .transpose()
+                .context("booking_date")?,
             cycle: parse_cycle(cycle)?,
         };
         row.check_values()?;
@@ -64,7 +79,7 @@ pub fn parse_payments(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec<
     // The ledger would report the second of two equal payments as `already_recorded`.
     let mut row_numbers = HashMap::new();
     for (PaymentRow { reference, .. }, (number, _)) in rows.iter().zip(&table.rows) {
-        let key = String::from_iter(reference.as_str().split_whitespace()).to_lowercase();
+        let key = normalize_payment_reference(reference.as_str());
         if let Some(earlier_number) = row_numbers.insert(key, number) {
             bail!(
                 "rows {earlier_number} and {number} have the reference {:?}; delete one, or add a suffix if they are two payments",
@@ -81,29 +96,27 @@ pub fn write_unmatched_csv(
     unmatched: &[(String, UnmatchedTransaction)],
 ) -> Result<()> {
     let mut writer = csv::Writer::from_writer(output);
-    writer.write_record(COLUMNS.iter().chain(&[
-        "reason",
-        "counterparty",
-        "text",
-        "file",
-        "entry",
-    ]))?;
+    let (first_columns, last_columns) = COLUMNS.split_at(EXPLANATION_INDEX);
+    let explanations = ["reason", "counterparty", "text", "file", "entry"];
+    writer.write_record([first_columns, &explanations, last_columns].concat())?;
+    // A payer chooses the texts, and a spreadsheet may split a line at these characters too.
+    let escape_text = |text: &str| escape_formula(&text.replace([';', '\t'], " "));
     for (file, UnmatchedTransaction { transaction, reason }) in unmatched {
-        let cells = [
-            "",
-            &transaction.direction.to_string(),
-            &format_amount(transaction.amount),
-            transaction.bank_reference.as_deref().unwrap_or_default(),
-            "",
-            &transaction.currency,
-            reason,
-            &transaction.counterparty,
-            &transaction.texts.join(" "),
-            file,
-            &transaction.entry_number.to_string(),
-        ];
-        // A payer chooses the texts, and a spreadsheet may split a line at these characters too.
-        writer.write_record(cells.map(|cell| escape_formula(&cell.replace([';', '\t'], " "))))?;
+        writer.write_record([
+            String::new(),
+            transaction.direction.to_string(),
+            format_amount(transaction.amount),
+            add_text_mark(transaction.bank_reference.as_deref()),
+            String::new(),
+            escape_text(&transaction.currency),
+            escape_text(reason),
+            escape_text(&transaction.counterparty),
+            escape_text(&transaction.texts.join(" ")),
+            escape_text(file),
+            transaction.entry_number.to_string(),
+            add_text_mark(transaction.entry_reference.as_deref()),
+            add_text_mark(transaction.booking_date.map(|date| date.to_string()).as_deref()),
+        ])?;
     }
     Ok(writer.flush()?)
 }
@@ -123,6 +136,27 @@ pub fn parse_transfers(bytes: &[u8], options: &PaymentFileOptions) -> Result<Vec
         Ok(row)
     };
     table.convert_rows(parse_row)
+}
+
+/// Keeps a spreadsheet from reading a reference as a formula, a number or a date, which would change it.
+fn add_text_mark(text: Option<&str>) -> String {
+    let text = text.unwrap_or_default().replace([';', '\t'], " ");
+    match text.starts_with(|c: char| c.is_ascii_digit() || ".,(".contains(c)) {
+        true => format!("'{text}"),
+        false => escape_formula(&text),
+    }
+}
+
+fn strip_text_mark(text: &str) -> &str {
+    text.strip_prefix('\'').unwrap_or(text)
+}
+
+fn parse_reference(text: &str) -> Result<PaymentReference> {
+    ensure!(
+        !is_scientific_notation(text),
+        "reference {text:?} is in scientific notation, so a spreadsheet may have rounded it"
+    );
+    strip_text_mark(text).parse().context("reference")
 }
 
 fn parse_cycle(text: &str) -> Result<Option<Name>> {

@@ -5,8 +5,9 @@ use hinterland_api_types::{
     AccountResponse, AccountsResponse, BlockRangesResponse, BlockResponse, BookResponse,
     ChangeResponse, Diagnosis, DirectoryResponse, EpochsResponse, HOUSE_PAGE_BYTES, HeadsResponse,
     HouseBooksResponse, LookupResponse, MAX_EPOCH_PROOFS_PER_RESPONSE, MAX_LOOKUP_IDENTITIES,
-    MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, MAX_SETTLEMENT_PAGE_TRADES, SearchResponse, StatusResponse,
-    TimingsResponse, TradeResponse, TransactionResponse,
+    MAX_LOOKUP_PAYMENTS, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, MAX_SETTLEMENT_PAGE_TRADES,
+    PaymentLookupResponse, SearchResponse, StatusResponse, TimingsResponse, TradeResponse,
+    TransactionResponse,
 };
 use hinterland_types::{
     BlockHeader, Chain, MAX_BLOCK_BYTES, MAX_CYCLE_COUNT, MAX_OPEN_ITEMS_PER_PAGE,
@@ -105,6 +106,13 @@ impl JsonResponse for TradeResponse {
 impl JsonResponse for SearchResponse {
     fn get_max_bytes(_: &Chain) -> usize {
         8 * MIB
+    }
+}
+
+/// A payment with its references takes at most 2 kB.
+impl JsonResponse for PaymentLookupResponse {
+    fn get_max_bytes(_: &Chain) -> usize {
+        MAX_LOOKUP_PAYMENTS * 2048
     }
 }
 

@@ -11,6 +11,7 @@ mod history;
 mod house_feed;
 mod monitoring;
 mod own_terms;
+mod payments;
 mod query;
 mod screening;
 mod search;

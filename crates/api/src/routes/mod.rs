@@ -18,6 +18,7 @@ mod monitoring;
 mod open_items;
 pub mod openapi;
 mod parameters;
+mod payments;
 mod public;
 mod search;
 mod settlements;
@@ -58,6 +59,7 @@ pub fn create_router(state: Arc<ServerState>) -> Router {
         .routes(routes!(accounts::list_positions))
         .routes(routes!(books::get_book))
         .routes(routes!(books::get_house_books))
+        .routes(routes!(payments::look_up_payments))
         .routes(routes!(house_feed::get_house_feed_page))
         .routes(routes!(open_items::list_open_items))
         .routes(routes!(settlements::get_heads))

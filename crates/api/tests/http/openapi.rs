@@ -52,6 +52,9 @@ async fn every_described_operation_answers_as_described() {
             "/v1/results/lookup" => {
                 json!({"groups": [{"buyer": "utility-000", "seller": "utility-001", "trade_ids": ["t"]}]})
             }
+            "/v1/clearing/payments/lookup" => {
+                json!({"payments": [{"participant": "utility-000", "direction": "from_participant", "amount": "1.00000", "reference": "B"}]})
+            }
             _ => Value::Null,
         };
         if !body.is_null() {

@@ -40,6 +40,7 @@ async fn private_routes_need_a_valid_token() {
         ("POST", "/v1/results"),
         ("POST", "/v1/results/search"),
         ("POST", "/v1/results/lookup"),
+        ("POST", "/v1/clearing/payments/lookup"),
     ];
     for (method, path) in routes {
         let answer = server.send(server.create_request(method, path, ""), Body::empty()).await;
@@ -83,6 +84,9 @@ async fn each_subject_reads_only_its_own_data() {
         let answer = server.post("/v1/results/lookup", subject, json!({"groups": [group]})).await;
         assert_eq!(answer.status, trade_status, "{subject}");
     }
+    let answer =
+        server.post("/v1/clearing/payments/lookup", "exchange", json!({"payments": []})).await;
+    answer.assert_error(403, "forbidden", "exchange");
     server.get("/v1/feed", "auditor").await.assert_error(403, "forbidden", "auditor");
 }
 

@@ -1,4 +1,5 @@
 mod payouts;
+mod screening;
 mod statements;
 mod tables;
 

@@ -9,7 +9,7 @@ fn parse_text(text: &str) -> anyhow::Result<Vec<BankTransaction>> {
     parse_statement(text.as_bytes(), &HOUSE_IBAN.parse().unwrap())
 }
 
-fn wrap_entries(entries: &str) -> String {
+pub fn wrap_entries(entries: &str) -> String {
     let namespace = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08";
     format!(
         "<Document xmlns=\"{namespace}\"><BkToCstmrStmt><Stmt>\
@@ -17,7 +17,7 @@ fn wrap_entries(entries: &str) -> String {
     )
 }
 
-fn create_entry(amount: &str, details: &[String]) -> String {
+pub fn create_entry(amount: &str, details: &[String]) -> String {
     let details = String::from_iter(details.iter().map(|text| format!("<TxDtls>{text}</TxDtls>")));
     format!(
         "<Ntry><Amt Ccy=\"EUR\">{amount}</Amt><CdtDbtInd>CRDT</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>\
@@ -25,11 +25,15 @@ fn create_entry(amount: &str, details: &[String]) -> String {
     )
 }
 
-fn create_remittance(text: impl std::fmt::Display) -> String {
+pub fn create_remittance(text: impl std::fmt::Display) -> String {
     format!("<RmtInf><Ustrd>{text}</Ustrd></RmtInf>")
 }
 
-fn match_statement(text: &str) -> Vec<Result<PaymentRow, UnmatchedTransaction>> {
+fn create_code(subfamily: &str) -> String {
+    format!("<BkTxCd><Domn><Fmly><SubFmlyCd>{subfamily}</SubFmlyCd></Fmly></Domn></BkTxCd>")
+}
+
+pub fn match_transactions(text: &str) -> Vec<Result<MatchedTransaction, UnmatchedTransaction>> {
     let index = ObligationIndex {
         chain_id: CHAIN_ID,
         currency: Currency::default(),
@@ -37,6 +41,10 @@ fn match_statement(text: &str) -> Vec<Result<PaymentRow, UnmatchedTransaction>> 
         cycles: &[create_cycle()],
     };
     index.match_transactions(parse_text(text).unwrap())
+}
+
+fn match_statement(text: &str) -> Vec<Result<PaymentRow, UnmatchedTransaction>> {
+    match_transactions(text).into_iter().map(|result| result.map(|matched| matched.row)).collect()
 }
 
 fn format_unmatched_csv(text: &str) -> String {
@@ -107,6 +115,9 @@ fn entry_that_is_no_certain_payment_is_unmatched_with_its_reason() {
         ("BOOK", "PDNG", "its status is PDNG"),
         ("<Sts>", "<RvslInd>true</RvslInd><Sts>", "it reverses"),
         ("<RmtInf>", "<RtrInf/><RmtInf>", "it returns"),
+        ("<Sts>", &format!("{}<Sts>", create_code("CHRG")), "it is a charge"),
+        ("<RmtInf>", &format!("{}<RmtInf>", create_code("FEES")), "it is a charge"),
+        ("<Sts>", &format!("{}<Sts>", create_code("RRTN")), "it returns"),
         (
             "<TxDtls>",
             "<Btch><NbOfTxs>2</NbOfTxs></Btch><TxDtls>",
@@ -168,7 +179,7 @@ fn transaction_has_one_reference_whether_or_not_it_matches() {
             |result| {
                 result.map_or_else(
                     |item| item.transaction.bank_reference.unwrap(),
-                    |row| row.reference.to_string(),
+                    |matched| matched.row.reference.to_string(),
                 )
             },
         ))
@@ -185,6 +196,63 @@ fn transaction_has_one_reference_whether_or_not_it_matches() {
         parts.reverse();
         expected.reverse();
     }
+}
+
+#[test]
+fn transaction_is_one_payment_whichever_of_its_references_a_file_states() {
+    let remittance = create_remittance(get_reference(1));
+    let both =
+        create_entry("1", &[format!("<Refs><AcctSvcrRef>T1</AcctSvcrRef></Refs>{remittance}")]);
+    let match_entry = |entry: &str| match_statement(&wrap_entries(entry)).remove(0).unwrap();
+    let entry_only = match_entry(&create_entry("1", &[remittance]));
+    let transaction_only = match_entry(&both.replace("<AcctSvcrRef>B1</AcctSvcrRef>", ""));
+    assert!(match_entry(&both).is_same_payment(&entry_only));
+    assert!(match_entry(&both).is_same_payment(&transaction_only));
+    assert!(!match_entry(&both).is_same_payment(&match_entry(&both.replace("T1", "T2"))));
+}
+
+#[test]
+fn second_entry_with_the_reference_of_an_earlier_one_is_unmatched() {
+    let entry = create_entry("1", &[create_remittance(get_reference(1))]);
+    let text = wrap_entries(&entry.repeat(3));
+    let results = import_statement(&text);
+    assert_eq!(results[0], "from_participant utility-001 1.00 B1 monday");
+    assert!(
+        results[1..].iter().all(|reason| reason.starts_with("it has the AcctSvcrRef of entry 1"))
+    );
+    let table = format_unmatched_csv(&text).replace("\n,", "\nu,");
+    let rows = parse_payments(table.as_bytes(), &create_options("EUR")).unwrap();
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.reference.as_str())), ["B1/2", "B1/3"]);
+}
+
+#[test]
+fn statement_whose_entries_differ_from_its_balances_pays_nothing() {
+    let create_balance = |code, amount, direction| {
+        format!(
+            "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>{amount}</Amt>\
+             <CdtDbtInd>{direction}</CdtDbtInd></Bal>"
+        )
+    };
+    let entry = create_entry("3", &[create_remittance(get_reference(1))]);
+    let pending_entry = create_entry("9", &[]).replace("BOOK", "PDNG");
+    let import_balances = |closing_amount| {
+        let balances =
+            create_balance("OPBD", "1", "DBIT") + &create_balance("CLBD", closing_amount, "CRDT");
+        import_statement(&wrap_entries(&format!("{balances}{entry}{pending_entry}"))).remove(0)
+    };
+    assert_eq!(import_balances("2"), "from_participant utility-001 3.00 B1 monday");
+    assert!(import_balances("4").ends_with("add up to 3.00, and the balances differ by 5.00"));
+}
+
+#[test]
+fn unmatched_table_keeps_references_and_the_booking_date_as_text() {
+    let entry = create_entry("7", &["<Refs><AcctSvcrRef>0012</AcctSvcrRef></Refs>".into()]);
+    let entry = entry.replace("<Sts>", "<BookgDt><Dt>2027-01-04</Dt></BookgDt><Sts>");
+    let table = format_unmatched_csv(&wrap_entries(&entry)).replace("\n,", "\nu,");
+    assert!(table.contains(",'0012,") && table.ends_with(",B1,'2027-01-04\n"), "{table}");
+    let row = parse_payments(table.as_bytes(), &create_options("EUR")).unwrap().remove(0);
+    assert_eq!(Vec::from_iter(row.iter_references().map(|text| text.as_str())), ["0012", "B1"]);
+    assert_eq!(row.booking_date, Some("2027-01-04".parse().unwrap()));
 }
 
 #[test]
@@ -219,7 +287,7 @@ fn unmatched_entry_becomes_a_payment_once_it_names_a_participant() {
         wrap_entries(&create_entry("7", &[create_remittance("=1+1;=2")])).replace(">B1<", ">-B1<");
     let table = format_unmatched_csv(&text);
     assert!(
-        table.ends_with("\n,from_participant,7.00,'-B1,,EUR,it quotes no valid reference of an obligation,,'=1+1 =2,a.xml,1\n"),
+        table.ends_with("\n,from_participant,7.00,'-B1,,EUR,it quotes no valid reference of an obligation,,'=1+1 =2,a.xml,1,,\n"),
         "{table}"
     );
     let rows =

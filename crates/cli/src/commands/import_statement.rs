@@ -1,21 +1,24 @@
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_bank::{
-    Iban, ObligationIndex, parse_statement, split_into_actions, write_unmatched_csv,
+    Iban, ObligationIndex, PaymentScreen, parse_statement, split_into_actions, write_unmatched_csv,
 };
+use hinterland_client::HouseBooks;
 use hinterland_provisioning::files::{SECRET_MODE, create_json, create_private_directory};
 use hinterland_provisioning::output_file::OutputTarget;
 use hinterland_trade_import::read_trade_bytes;
+use hinterland_types::PaymentRow;
 
 use super::transaction::{create_transaction, describe_payments};
-use crate::session::SessionArgs;
+use crate::session::{Session, SessionArgs};
 use crate::terminal::print_line;
 
 /// Turns camt.053 and camt.054 files into unsigned transactions that pay obligations.
 ///
 /// It writes payments-001.json and so on, and unmatched.csv with every other entry. The ledger
-/// records each of the bank's entry references once, so importing a file again books nothing twice.
+/// records all of the bank's references for a payment, so importing a file again books nothing twice.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -49,13 +52,29 @@ pub fn run(Args { session, house_iban, output, files }: Args) -> Result<()> {
         participants: &Vec::from_iter(books.headrooms.iter().map(|entry| entry.participant)),
         cycles: &books.cycles,
     };
+    let results = files.iter().zip(statements).flat_map(|(path, transactions)| {
+        index.match_transactions(transactions).into_iter().map(move |result| (path, result))
+    });
+    let results = Vec::from_iter(results);
+    let matched = Vec::from_iter(
+        results.iter().filter_map(|(_, result)| Some(result.as_ref().ok()?.row.clone())),
+    );
+    let mut screen = create_screen(&session, &books, &matched)?;
+    // A payment that is recorded after the read of the books counts as a repetition, and not as an excess.
+    let mut recorded =
+        session.runtime.block_on(session.reader.find_recorded_payments(&matched))?.into_iter();
     let (mut rows, mut unmatched) = (Vec::new(), Vec::new());
-    for (path, transactions) in files.iter().zip(statements) {
-        for result in index.match_transactions(transactions) {
-            match result {
-                Ok(row) => rows.push(row),
-                Err(transaction) => unmatched.push((path.display().to_string(), transaction)),
-            }
+    for (path, result) in results {
+        let result = result.and_then(|matched| {
+            let recorded = recorded.next().flatten();
+            screen.check_payment(
+                matched,
+                recorded.as_ref().map(|entry| (&entry.payment, entry.is_repetition)),
+            )
+        });
+        match result {
+            Ok(row) => rows.push(row),
+            Err(transaction) => unmatched.push((path.display().to_string(), transaction)),
         }
     }
 
@@ -69,4 +88,19 @@ pub fn run(Args { session, house_iban, output, files }: Args) -> Result<()> {
         print_line(format_args!("{}: {description}", path.display()))?;
     }
     print_line(format_args!("{}: {} unmatched entries", unmatched_path.display(), unmatched.len()))
+}
+
+fn create_screen(
+    session: &Session,
+    books: &HouseBooks,
+    rows: &[PaymentRow],
+) -> Result<PaymentScreen> {
+    let mut obligations = books.unpaid_obligations.clone();
+    for cycle in BTreeSet::from_iter(rows.iter().filter_map(|row| row.cycle)) {
+        let report = session.runtime.block_on(session.reader.find_cycle(cycle))?.value;
+        obligations.extend(report.into_iter().flat_map(|report| report.obligations));
+    }
+    let kept_height =
+        session.reader.chain().iter_restores().map(|restore| restore.common_height).min();
+    Ok(PaymentScreen::new(obligations, &books.cycles, kept_height))
 }
