@@ -47,12 +47,14 @@ async fn start_gateway() -> Gateway {
         data_dir: data_dir.clone(),
         listen: "127.0.0.1:0".parse().unwrap(),
         max_requests_per_s: NonZeroU32::new(1_000_000).unwrap(),
+        tls_certificate: None,
+        tls_private_key: None,
         database: None,
         database_tls_roots: None,
     };
     let member = Member { chain, name, key: cluster.fixture.member_keys[&name].clone() };
     let (sender, receiver) = tokio::sync::oneshot::channel();
-    let report_address = |address| Ok(sender.send(address).unwrap());
+    let report_address = |_, address| Ok(sender.send(address).unwrap());
     tokio::spawn(async {
         run_gateway(options, member, client_options, report_address).await.unwrap()
     });

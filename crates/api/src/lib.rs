@@ -38,8 +38,7 @@ pub use crate::panics::{ContainedPanic, contain_panic, install_panic_policy};
 pub use crate::permanent_record::IdentityRecorder;
 pub use crate::routes::openapi::adapt_for_generators;
 use crate::state::ServerState;
-pub use crate::tls::TlsError;
-use crate::tls::TlsServer;
+pub use crate::tls::{TlsError, TlsServer};
 
 /// A handle to the server. It is cheap to clone, and usable from any thread.
 #[derive(Clone)]

@@ -9,7 +9,10 @@ use hinterland_provisioning::files::{
 };
 use hinterland_storage::sync_parent;
 
+use crate::sqlite_wal::{check_wal, truncate_wal};
+
 const MIN_TOKEN_LENGTH: usize = 32;
+pub const TABLES_FILE_NAME: &str = "ledger.sqlite";
 
 #[derive(Clone)]
 pub struct Tokens {
@@ -30,6 +33,7 @@ impl DataDirectory {
         sync_parent(path).with_context(|| format!("cannot create {}", path.display()))?;
         let lock = open_lock_file(&path.join("lock"))?;
         lock.try_lock().with_context(|| format!("another gateway uses {}", path.display()))?;
+        check_wal(&path.join(TABLES_FILE_NAME))?;
         let tokens = Tokens {
             trading: load_token(&path.join("token"))?,
             read_only: load_token(&path.join("read-only-token"))?,
@@ -40,6 +44,19 @@ impl DataDirectory {
 
     pub fn get_outbox_path(&self) -> PathBuf {
         self.path.join("outbox.sqlite")
+    }
+}
+
+/// After a stop, each database is one file, which a copy can save or replace.
+impl Drop for DataDirectory {
+    fn drop(&mut self) {
+        for path in [self.get_outbox_path(), self.path.join(TABLES_FILE_NAME)] {
+            if path.exists()
+                && let Err(error) = truncate_wal(&path)
+            {
+                tracing::warn!("the WAL of {} remains: {error:#}", path.display());
+            }
+        }
     }
 }
 

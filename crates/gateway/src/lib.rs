@@ -8,6 +8,7 @@ mod outbox;
 mod restore;
 mod server;
 mod sqlite;
+mod sqlite_wal;
 
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
@@ -15,12 +16,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use hinterland_api::{TlsFiles, TlsServer};
 use hinterland_client::{ChainReader, Client, ClientOptions, ConfigError, Credentials};
 use hinterland_provisioning::files::read_file;
 use hinterland_types::{Chain, Name, SigningKey};
 
-use self::data_directory::DataDirectory;
+use self::data_directory::{DataDirectory, TABLES_FILE_NAME};
 use self::mirror::{DatabaseLocation, Mirror, PostgresqlServer, Scope};
 use self::outbox::Outbox;
 
@@ -32,9 +34,15 @@ pub struct GatewayOptions {
     /// The directory of the outbox, the tokens and the SQLite tables. It is created if it is absent
     #[arg(long, value_name = "DIRECTORY")]
     pub data_dir: PathBuf,
-    /// The address of the API, which is plain HTTP. Port 0 selects a free port
+    /// The address of the API, which needs --tls-certificate unless it is on loopback. Port 0 selects a free port
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8400")]
     pub listen: SocketAddr,
+    /// The API's PEM certificate chain, starting with its own certificate. A renewed file is read without a restart
+    #[arg(long, value_name = "FILE", requires = "tls_private_key")]
+    pub tls_certificate: Option<PathBuf>,
+    /// The PEM private key of --tls-certificate
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    pub tls_private_key: Option<PathBuf>,
     /// Each token's requests beyond this rate get status 429
     #[arg(long, value_name = "N", default_value = "10000")]
     pub max_requests_per_s: NonZeroU32,
@@ -48,9 +56,23 @@ pub struct GatewayOptions {
 }
 
 impl GatewayOptions {
+    fn load_tls_server(&self) -> Result<Option<TlsServer>> {
+        let paths = self.tls_certificate.clone().zip(self.tls_private_key.clone());
+        let Some((certificate_file, private_key_file)) = paths else {
+            ensure!(
+                self.listen.ip().to_canonical().is_loopback(),
+                "--listen {} is not a loopback address, so the tokens need --tls-certificate and --tls-private-key",
+                self.listen
+            );
+            return Ok(None);
+        };
+        let server = TlsServer::new(&TlsFiles { certificate_file, private_key_file });
+        server.map(Some).context("cannot use --tls-certificate and --tls-private-key")
+    }
+
     fn locate_database(&self) -> Result<DatabaseLocation> {
         let Some(url) = &self.database else {
-            return Ok(DatabaseLocation::Sqlite(self.data_dir.join("ledger.sqlite")));
+            return Ok(DatabaseLocation::Sqlite(self.data_dir.join(TABLES_FILE_NAME)));
         };
         let roots_pem = self.database_tls_roots.as_deref().map(read_file).transpose()?;
         let server = PostgresqlServer::parse_url(url, roots_pem.as_deref());
@@ -65,16 +87,17 @@ pub struct Member {
 }
 
 /// Serves until an error that needs the member's attention. Cancelling it loses nothing.
-/// `report_address` is called once the gateway accepts requests.
+/// `report_address` gets the URL scheme and the address once the gateway accepts requests.
 pub async fn run_gateway(
     options: GatewayOptions,
     member: Member,
     client_options: ClientOptions,
-    report_address: impl FnOnce(SocketAddr) -> Result<()>,
+    report_address: impl FnOnce(&'static str, SocketAddr) -> Result<()>,
 ) -> Result<()> {
     // The migration library would log each connection to a database.
     log::set_max_level(log::LevelFilter::Warn);
     let database = options.locate_database()?;
+    let tls = options.load_tls_server()?.map(Arc::new);
     let directory = DataDirectory::open(&options.data_dir)?;
     let name = member.name;
     let (reader, client) = loop {
@@ -99,7 +122,7 @@ pub async fn run_gateway(
     let router = api::create_router(state, directory.tokens.clone(), options.max_requests_per_s);
     let listener = server::bind_listener(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
-    report_address(listener.local_addr()?)?;
+    report_address(if tls.is_some() { "https" } else { "http" }, listener.local_addr()?)?;
     tokio::select! {
         biased;
         contradiction = wait_for_contradiction(&reader) => Err(contradiction),
@@ -109,7 +132,8 @@ pub async fn run_gateway(
         }
         Some(result) = async { Some(outbox_exit?.await) } => result?.context("the outbox has failed"),
         Some(error) = mirror_task.join_next() => Err(error?),
-        result = server::serve_connections(listener, router) => result,
+        result = server::serve_connections(listener, tls.clone(), router) => result,
+        Some(never) = async { Some(tls?.watch_files().await) } => match never {},
     }
 }
 

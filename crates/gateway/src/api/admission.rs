@@ -4,15 +4,16 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::HttpBody;
+use axum::body::{BodyDataStream, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use futures_util::StreamExt;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::error::{ApiResult, ErrorCode};
 use crate::data_directory::Tokens;
@@ -20,8 +21,10 @@ use crate::data_directory::Tokens;
 const MAX_BODY_BYTES: usize = 8 << 20;
 /// The bodies of one token's unanswered requests. Each counts as at least `MIN_REQUEST_BYTES`.
 const MAX_UNANSWERED_BYTES: usize = 32 << 20;
-const MIN_REQUEST_BYTES: u32 = 2 << 10;
+const MIN_REQUEST_BYTES: usize = 2 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A client that sends nothing of a refused body for this long is waiting for the answer.
+const DISCARD_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Marks a request that has the trading token.
 #[derive(Clone, Copy)]
@@ -52,20 +55,15 @@ impl Admission {
         Self { accounts, max_requests_per_s }
     }
 
-    fn find_account(&self, request: &Request) -> Option<&TokenAccount> {
-        let value = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?;
+    fn find_account(&self, headers: &HeaderMap) -> Option<&TokenAccount> {
+        let value = headers.get(header::AUTHORIZATION)?.to_str().ok()?;
         let (_, token) = value.split_once(' ').filter(|(s, _)| s.eq_ignore_ascii_case("bearer"))?;
         let token = token.trim().as_bytes();
         self.accounts.iter().find(|account| account.token.as_bytes().ct_eq(token).into())
     }
 
-    /// Returns whether the request may trade, and its share of `MAX_UNANSWERED_BYTES`.
-    fn check_limits(
-        &self,
-        request: &Request,
-        byte_count: u32,
-    ) -> ApiResult<(bool, SemaphorePermit<'_>)> {
-        let account = self.find_account(request).ok_or_else(|| {
+    fn check_token(&self, headers: &HeaderMap) -> ApiResult<&TokenAccount> {
+        let account = self.find_account(headers).ok_or_else(|| {
             ErrorCode::Unauthenticated.with_message(
                 "the header `Authorization: Bearer TOKEN` needs the content of the file `token` or \
                  `read-only-token` in the gateway's data directory",
@@ -75,51 +73,71 @@ impl Admission {
             let limit = self.max_requests_per_s;
             ErrorCode::Overloaded.with_message(format_args!("the token exceeds {limit} requests/s"))
         })?;
-        let permit = account.unanswered_bytes.try_acquire_many(byte_count.max(MIN_REQUEST_BYTES));
-        let permit = permit.map_err(|_| {
-            ErrorCode::Overloaded.with_message(format_args!(
-                "the token's unanswered requests exceed {MAX_UNANSWERED_BYTES} bytes"
-            ))
-        })?;
-        Ok((account.may_trade, permit))
+        Ok(account)
     }
 }
 
-/// Also reads the body of a request that it refuses. A client that is still sending would otherwise
-/// get a broken connection in place of the answer.
+impl TokenAccount {
+    fn reserve_bytes(&self, byte_count: usize) -> ApiResult<SemaphorePermit<'_>> {
+        self.unanswered_bytes.try_acquire_many(byte_count as u32).map_err(|_| {
+            ErrorCode::Overloaded.with_message(format_args!(
+                "the token's unanswered requests exceed {MAX_UNANSWERED_BYTES} bytes"
+            ))
+        })
+    }
+
+    /// Returns the body, and its share of `MAX_UNANSWERED_BYTES`. Without a `Content-Length`, that
+    /// share grows with the chunks.
+    async fn read_body(
+        &self,
+        chunks: &mut BodyDataStream,
+    ) -> ApiResult<(Vec<u8>, SemaphorePermit<'_>)> {
+        let declared_length = check_length(HttpBody::size_hint(chunks).lower())?;
+        let mut permit = self.reserve_bytes(declared_length.max(MIN_REQUEST_BYTES))?;
+        let mut bytes = Vec::new();
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
+            let length = check_length((bytes.len() + chunk.len()) as u64)?;
+            permit.merge(self.reserve_bytes(length.saturating_sub(permit.num_permits()))?);
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok((bytes, permit))
+    }
+}
+
+fn check_length(byte_count: u64) -> ApiResult<usize> {
+    match byte_count <= MAX_BODY_BYTES as u64 {
+        true => Ok(byte_count as usize),
+        false => Err(ErrorCode::TooLarge
+            .with_message(format_args!("the body exceeds {MAX_BODY_BYTES} bytes"))),
+    }
+}
+
+/// Reads the rest of a refused body. A client that is still sending would otherwise get a broken
+/// connection in place of the answer.
+async fn discard_body(mut chunks: BodyDataStream) {
+    while let Ok(Some(Ok(_))) = timeout(DISCARD_IDLE_TIMEOUT, chunks.next()).await {}
+}
+
 pub async fn admit_request(
     State(admission): State<Arc<Admission>>,
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let too_large = || {
-        ErrorCode::TooLarge.with_message(format_args!("the body exceeds {MAX_BODY_BYTES} bytes"))
-    };
-    let byte_count = request.body().size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
-    if byte_count > MAX_BODY_BYTES as u64 {
-        return Err(too_large());
-    }
-    let admitted = admission.check_limits(&request, byte_count as u32);
     let (mut parts, body) = request.into_parts();
-    let read_body = async {
-        let (mut chunks, mut bytes, mut length) = (body.into_data_stream(), Vec::new(), 0);
-        while let Some(chunk) = chunks.next().await {
-            let chunk = chunk.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
-            length += chunk.len();
-            if length > MAX_BODY_BYTES {
-                return Err(too_large());
-            }
-            if admitted.is_ok() {
-                bytes.extend_from_slice(&chunk);
-            }
-        }
-        Ok(bytes)
+    let (mut chunks, deadline) = (body.into_data_stream(), Instant::now() + BODY_TIMEOUT);
+    let admit = async {
+        let account = admission.check_token(&parts.headers)?;
+        Ok((account.may_trade, account.read_body(&mut chunks).await?))
     };
-    let bytes = tokio::time::timeout(BODY_TIMEOUT, read_body).await.map_err(|_| {
+    let admitted: ApiResult<_> = timeout_at(deadline, admit).await.map_err(|_| {
         let message = format!("the body did not arrive within {BODY_TIMEOUT:?}");
         ErrorCode::RequestTimeout.with_message(message)
-    })??;
-    let (may_trade, _permit) = admitted?;
+    })?;
+    if admitted.is_err() {
+        let _ = timeout_at(deadline, discard_body(chunks)).await;
+    }
+    let (may_trade, (bytes, _permit)) = admitted?;
     if may_trade {
         parts.extensions.insert(MayTrade);
     }

@@ -104,8 +104,7 @@ pub async fn list_results(
     _: ReadPermit,
     Query(ResultParameters { trade_id }): Query<ResultParameters>,
 ) -> ApiResult<Json<ResultList>> {
-    let height = state.mirror.get_status().height.unwrap_or(Height(0));
-    let mut results = state.mirror.list_results(trade_id.as_ref(), MAX_LISTED_RESULTS).await?;
+    let (mut results, height) = state.mirror.list_results(trade_id, MAX_LISTED_RESULTS).await?;
     mark_cancelled_rows(&state, &mut results).await?;
     Ok(Json(ResultList { height, results }))
 }

@@ -6,11 +6,11 @@ use std::str::FromStr;
 use anyhow::{Context, Result};
 use tokio::task::block_in_place;
 
-use super::postgresql::{PostgresqlDatabase, PostgresqlServer};
+use super::postgresql::PostgresqlDatabase;
+use super::postgresql_server::PostgresqlServer;
 use super::rows::{Column, Writes};
 use super::sqlite::{DECIMAL_SUFFIX, SqliteDatabase};
 
-#[derive(Clone)]
 pub enum DatabaseLocation {
     Sqlite(PathBuf),
     Postgresql(Box<PostgresqlServer>),
@@ -21,6 +21,16 @@ impl DatabaseLocation {
         Ok(match self {
             Self::Sqlite(path) => Database::Sqlite(block_in_place(|| SqliteDatabase::open(path))?),
             Self::Postgresql(server) => Database::Postgresql(server.connect().await?),
+        })
+    }
+
+    /// Returns a connection whose queries all see one state of the database.
+    pub async fn open_snapshot(&self) -> Result<Database> {
+        Ok(match self {
+            Self::Sqlite(path) => {
+                Database::Sqlite(block_in_place(|| SqliteDatabase::open_snapshot(path))?)
+            }
+            Self::Postgresql(server) => Database::Postgresql(server.open_snapshot().await?),
         })
     }
 }

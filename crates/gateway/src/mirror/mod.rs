@@ -5,6 +5,7 @@
 
 mod database;
 mod postgresql;
+mod postgresql_server;
 mod principals;
 mod rows;
 mod source;
@@ -16,19 +17,21 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use hinterland_api_types::FeedCursor;
 use hinterland_client::ChainReader;
 use hinterland_types::{Height, Name, ResultLocation, TradeId};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::block_in_place;
 use utoipa::ToSchema;
 
 use self::database::Database;
 pub use self::database::DatabaseLocation;
-pub use self::postgresql::PostgresqlServer;
+pub use self::postgresql_server::PostgresqlServer;
 use self::principals::PrincipalCancellations;
 use self::rows::Writes;
 pub use self::source::Scope;
@@ -37,10 +40,12 @@ pub use self::tables::ResultRow;
 use crate::restore::is_block_kept;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_READ_CONNECTIONS: usize = 4;
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Default, Clone, Serialize, ToSchema)]
 pub struct MirrorStatus {
-    /// The SQL tables hold the blocks up to this height. Null until the database has answered.
+    /// The SQL tables hold the blocks up to this height. Null until the database has answered, and after an error of it.
     pub height: Option<Height>,
     /// Why the tables do not advance. The gateway keeps trying.
     error: Option<String>,
@@ -52,6 +57,7 @@ pub struct Mirror {
     member: Name,
     scope: Scope,
     status: Mutex<MirrorStatus>,
+    read_permits: Arc<Semaphore>,
 }
 
 impl Mirror {
@@ -61,23 +67,62 @@ impl Mirror {
         member: Name,
         scope: Scope,
     ) -> Self {
-        Self { location, reader, member, scope, status: Mutex::default() }
+        let read_permits = Arc::new(Semaphore::new(MAX_READ_CONNECTIONS));
+        Self { location, reader, member, scope, status: Mutex::default(), read_permits }
     }
 
     pub fn get_status(&self) -> MirrorStatus {
         self.status.lock().clone()
     }
 
+    /// Returns the results, and the height of the tables that hold them.
     pub async fn list_results(
-        &self,
-        trade_id: Option<&TradeId>,
+        self: &Arc<Self>,
+        trade_id: Option<TradeId>,
         max_count: u32,
-    ) -> Result<Vec<ResultRow>> {
-        tables::list_results(&mut self.location.connect().await?, trade_id, max_count).await
+    ) -> Result<(Vec<ResultRow>, Height)> {
+        self.read_snapshot(move |database| {
+            async move { tables::list_results(database, trade_id.as_ref(), max_count).await }
+                .boxed()
+        })
+        .await
     }
 
-    pub async fn list_cancellations(&self) -> Result<Vec<(ResultLocation, Height)>> {
-        tables::list_cancellations(&mut self.location.connect().await?).await
+    pub async fn list_cancellations(self: &Arc<Self>) -> Result<Vec<(ResultLocation, Height)>> {
+        Ok(self.read_snapshot(|database| tables::list_cancellations(database).boxed()).await?.0)
+    }
+
+    /// Returns the result of `read`, and the height of the state that it has seen.
+    async fn read_snapshot<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&mut Database) -> BoxFuture<'_, Result<T>> + Send + 'static,
+    ) -> Result<(T, Height)> {
+        let run_read = async {
+            let (permit, mirror) = (self.read_permits.clone().acquire_owned().await?, self.clone());
+            // The server continues a query whose caller has gone, so a task holds the permit until it ends.
+            let query = tokio::spawn(async move {
+                let _permit = permit;
+                let mut database = mirror.location.open_snapshot().await?;
+                let cursor =
+                    tables::read_cursor(&mut database, mirror.reader.chain().id(), mirror.member)
+                        .await?;
+                anyhow::Ok((read(&mut database).await?, cursor))
+            });
+            query.await?
+        };
+        let result = tokio::time::timeout(READ_TIMEOUT, run_read).await;
+        let (value, cursor) = result.context("the database does not answer")??;
+        ensure!(
+            self.is_cursor_kept(cursor).await?,
+            "the SQL tables still hold blocks that a restore has abandoned"
+        );
+        Ok((value, cursor.height))
+    }
+
+    async fn is_cursor_kept(&self, cursor: FeedCursor) -> Result<bool> {
+        // Without a restore, another block at this height is a fork, which only the operators resolve.
+        let has_restore = self.reader.chain().iter_restores().next().is_some();
+        Ok(!has_restore || is_block_kept(&self.reader, cursor).await?)
     }
 
     /// After each failure, continues from the database's own cursor, so that a commit of unknown
@@ -97,6 +142,8 @@ impl Mirror {
     }
 
     async fn follow_feed(&self) -> Result<Infallible> {
+        // The database may have been replaced.
+        self.status.lock().height = None;
         let mut database = self.location.connect().await?;
         let cursor =
             tables::open_tables(&mut database, self.reader.chain().id(), self.member).await?;
@@ -107,7 +154,10 @@ impl Mirror {
         let mut reads = tokio::task::JoinSet::new();
         reads.spawn(read_steps(self.reader.clone(), self.scope, cursor, sender));
         while let Some((writes, height)) = steps.recv().await {
-            database.apply_writes(&writes).await?;
+            database
+                .apply_writes(&writes)
+                .await
+                .inspect_err(|_| self.status.lock().height = None)?;
             *self.status.lock() = MirrorStatus { height: Some(height), error: None };
         }
         reads.join_next().await.expect("the task has been spawned")?
@@ -118,12 +168,8 @@ impl Mirror {
         database: &mut Database,
         mut cursor: FeedCursor,
     ) -> Result<FeedCursor> {
-        // Without a restore, another block at this height is a fork, which only the operators resolve.
-        if self.reader.chain().iter_restores().next().is_none() {
-            return Ok(cursor);
-        }
         let start_height = cursor.height;
-        while !is_block_kept(&self.reader, cursor).await? {
+        while !self.is_cursor_kept(cursor).await? {
             cursor = tables::undo_block(database, cursor).await?;
             self.status.lock().height = Some(cursor.height);
         }

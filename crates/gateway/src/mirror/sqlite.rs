@@ -9,6 +9,7 @@ use rusqlite::{Connection, TransactionBehavior, params_from_iter};
 
 use super::rows::{CursorMoved, Table, Writes};
 use crate::sqlite::{Text, open_database};
+use crate::sqlite_wal::count_commit;
 
 refinery::embed_migrations!("migrations/sqlite");
 
@@ -35,8 +36,18 @@ impl SqliteDatabase {
     }
 
     pub fn migrate_schema(&mut self) -> Result<()> {
+        // The member rebuilds the tables by dropping them, which leaves the record of their creation.
+        if !self.0.table_exists(None, "mirror")? {
+            self.0.execute_batch("DROP TABLE IF EXISTS refinery_schema_history")?;
+        }
         migrations::runner().set_grouped(true).run(&mut self.0)?;
         Ok(())
+    }
+
+    pub fn open_snapshot(path: &Path) -> Result<Self> {
+        let connection = open_database(path)?;
+        connection.execute_batch("BEGIN")?;
+        Ok(Self(connection))
     }
 
     pub fn query_rows(&self, query: &str, parameters: &[&str]) -> Result<Vec<Vec<Option<String>>>> {
@@ -51,6 +62,7 @@ impl SqliteDatabase {
     pub fn apply_writes(&mut self, writes: &Writes) -> Result<()> {
         let transaction = self.0.transaction_with_behavior(TransactionBehavior::Immediate)?;
         ensure!(transaction.execute(&writes.cursor_update, ())? == 1, CursorMoved);
+        count_commit(&transaction)?;
         writes.deletions.iter().try_for_each(|statement| transaction.execute_batch(statement))?;
         for rows in &writes.rows {
             let mut statement = transaction.prepare_cached(&format_insertion(rows.table))?;

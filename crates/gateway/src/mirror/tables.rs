@@ -114,6 +114,15 @@ pub async fn open_tables(
     database.migrate_schema().await?;
     let insertion = "INSERT INTO mirror VALUES (1, $1, $2, 0, '0') ON CONFLICT DO NOTHING";
     database.query_rows(insertion, &[&chain_id.to_string(), member.as_str()]).await?;
+    read_cursor(database, chain_id, member).await
+}
+
+/// Fails unless the tables belong to `member` on `chain_id`.
+pub async fn read_cursor(
+    database: &mut Database,
+    chain_id: ChainId,
+    member: Name,
+) -> Result<FeedCursor> {
     let columns = [Plain("chain_id"), Plain("member"), Plain("feed_cursor")];
     let rows = database.select_rows(&columns, "mirror", &[]).await?;
     let mut row = rows.into_iter().next().context("the table `mirror` is empty")?;

@@ -58,7 +58,7 @@ impl PostgresqlServer {
         server
     }
 
-    fn create_command(&self, program: &str) -> Command {
+    pub fn create_command(&self, program: &str) -> Command {
         let mut command = Command::new(PROGRAM_DIRECTORY.join(program));
         if Uid::effective().is_root() {
             command.uid(NOBODY_ID).gid(NOBODY_ID);

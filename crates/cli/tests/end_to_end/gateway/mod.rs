@@ -1,8 +1,10 @@
 //! `hinterland gateway` as a real process.
 
 mod api;
+mod database_faults;
 mod databases;
 mod faults;
 mod mirror;
 mod outbox;
 pub mod support;
+mod transport;
