@@ -89,12 +89,11 @@ def test_trusted_block_advances_from_genesis(devnet, tmp_path):
     assert chain.trusted_block.ref.height >= height
 
 
-def test_client_warns_and_continues_if_it_cannot_write_the_file(devnet, tmp_path, caplog):
+def test_client_does_not_start_if_it_cannot_write_the_file(devnet, tmp_path):
     (tmp_path / "trust.json.lock").mkdir()
     chain = Chain.load(devnet.directory / "genesis.json", tmp_path / "trust.json")
-    with Client(chain, devnet.load_signer("exchange")) as client:
-        settle_trade(client, create_trade())
-    assert caplog.text.count("without updating its trust file") == 1
+    with pytest.raises(VerificationError, match="Nothing is submitted without that file"):
+        Client(chain, devnet.load_signer("exchange"))
 
 
 @pytest.mark.parametrize("text", ["", "[]", '{"format_version": 1}'])

@@ -129,13 +129,11 @@ impl<'a> BundleReader<'a> {
         Ok(Self { reader, verifier, has_record: false, has_failed: false })
     }
 
-    /// Passes the valid epoch proofs to the verifier. An iteration reports the file's errors.
-    pub fn add_epochs(mut self) {
-        while let Ok(record) = self.read_record() {
-            if let Record::Epoch(proof) = record {
-                self.verifier.add_epoch(&proof).ok();
-            }
-        }
+    /// Returns the unverified epoch proofs. An iteration reports the file's errors.
+    pub fn read_epoch_proofs(mut self) -> Vec<Arc<EpochProof>> {
+        let records = std::iter::from_fn(|| self.read_record().ok());
+        let get_proof = |record| if let Record::Epoch(proof) = record { Some(proof) } else { None };
+        records.filter_map(get_proof).collect()
     }
 
     fn read_results(&mut self) -> Result<Option<VerifiedResults>> {

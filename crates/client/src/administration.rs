@@ -134,6 +134,7 @@ impl ChainReader {
     ) -> Result<TransactionReceipt, TransactionFailure> {
         let transaction = &signed.transaction;
         if self.chain().trust_file().is_some() {
+            self.verify_trust_file().map_err(|error| TransactionFailure::Trust(error.into()))?;
             // After a contradiction, the requests below fail before they are sent.
             let _ = self.check_latest_block(self.get_status_timeout()).await;
             self.raise_verified_height(self.get_trusted_height());

@@ -91,6 +91,7 @@ impl Client {
         if directory.find_participant(name).is_none() {
             return Err(ConfigError::NotParticipant { name });
         }
+        reader.verify_trust_file()?;
         let max_batch_size =
             if options.sign_each_confirmation { 1 } else { MAX_BATCH_CONFIRMATIONS };
         let dispatcher_options =

@@ -62,6 +62,9 @@ pub enum TransactionFailure {
     /// The nodes refuse the transaction as it is, and it has no known result.
     #[error(transparent)]
     Refused(ErrorResponse),
+    /// The trust file cannot be written, so nothing was sent.
+    #[error(transparent)]
+    Trust(Box<TrustError>),
     /// The transaction may still execute. Submitting it again is safe.
     #[error("the result is unknown, and submitting again is safe: {0}")]
     Unknown(ReadError),

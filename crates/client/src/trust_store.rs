@@ -1,6 +1,7 @@
 //! The trust state that the readers of one process share, which a thread merges into the trust file.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::thread;
@@ -8,10 +9,12 @@ use std::time::{Duration, SystemTime};
 
 use hinterland_process_local::ProcessLocal;
 use hinterland_trust::{Contradiction, TrustError, TrustFile, TrustState, TrustedBlock};
-use hinterland_types::{BlockId, Chain};
+use hinterland_types::{BlockHeader, Chain};
 
 /// A process that is killed loses the blocks of at most this interval.
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// A block of the file that precedes so many gaps in the slots is linked by asking the nodes.
+const MAX_RUN_COUNT: usize = 16;
 
 static STORES: ProcessLocal<Mutex<BTreeMap<PathBuf, Weak<TrustStore>>>> =
     ProcessLocal::new(Mutex::default);
@@ -45,14 +48,52 @@ struct Memory {
     state: TrustState,
     /// Whether this process has seen the nodes serve the trusted block or a descendant.
     is_linked: bool,
+    ancestry: Ancestry,
     is_dirty: bool,
     has_writer: bool,
+    is_closed: bool,
+    /// Why the latest write has failed, or `Ok` after one that has succeeded.
+    write_result: Option<Result<(), String>>,
+}
+
+/// What shows that a block of the file, which another process may have written, is an ancestor of the
+/// trusted block.
+#[derive(Clone, Default)]
+struct Ancestry {
+    /// The file's block at the latest access.
+    stored_block: Option<TrustedBlock>,
+    /// The last regular block of each run of slots that has been trusted since, oldest first.
+    run_ends: Vec<TrustedBlock>,
+}
+
+impl Ancestry {
+    fn includes_block(&self, block: TrustedBlock) -> bool {
+        // Every block descends from genesis. A file only returns to a lower block by its user's choice.
+        block.height.0 == 0
+            || self
+                .stored_block
+                .is_some_and(|stored| stored == block || stored.height > block.height)
+            || self.run_ends.iter().any(|&end| end == block || has_all_slots(block, end))
+    }
+
+    fn add_regular_block(&mut self, block: TrustedBlock) {
+        self.run_ends.pop_if(|end| has_all_slots(*end, block));
+        self.run_ends.drain(..self.run_ends.len().saturating_sub(MAX_RUN_COUNT - 1));
+        self.run_ends.push(block);
+    }
+}
+
+/// Returns whether every slot from `earlier` to `later` has a block. A start from disk images skips slots
+/// before its first regular block, so a regular `later` then descends from `earlier`.
+fn has_all_slots(earlier: TrustedBlock, later: TrustedBlock) -> bool {
+    later.height > earlier.height
+        && later.slot.0.checked_sub(earlier.slot.0) == Some(later.height.0 - earlier.height.0)
 }
 
 #[derive(Default)]
 struct FileStatus {
-    /// The modification time and the length at the last read.
-    version: Option<(SystemTime, u64)>,
+    /// The modification time, the length and the inode at the last read.
+    version: Option<(SystemTime, u64, u64)>,
     has_warned: bool,
 }
 
@@ -67,7 +108,7 @@ impl TrustStore {
         let store = store.unwrap_or_else(|| Self::new(chain, Some(TrustFile::new(path))));
         stores.insert(path.into(), Arc::downgrade(&store));
         drop(stores);
-        store.shared.read_file()?;
+        store.shared.read_file(&mut lock(&store.shared.file_status))?;
         match store.record_chain(chain) {
             // The reader starts from the epochs of the store.
             Ok(()) | Err(Contradiction::AbandonedBranch { .. }) => Ok(store),
@@ -79,7 +120,11 @@ impl TrustStore {
 
     fn new(chain: &Arc<Chain>, file: Option<TrustFile>) -> Arc<Self> {
         let state = TrustState::new(chain.clone());
-        let memory = Memory { state, is_linked: false, is_dirty: false, has_writer: false }.into();
+        let (is_linked, ancestry, is_dirty, has_writer, is_closed, write_result) =
+            Default::default();
+        let memory =
+            Memory { state, is_linked, ancestry, is_dirty, has_writer, is_closed, write_result }
+                .into();
         let shared = Arc::new(Shared { file, memory, file_status: Mutex::default() });
         if let Some(Err(error)) = shared.file.as_ref().map(TrustFile::create_directory) {
             lock(&shared.file_status).warn_once(&error);
@@ -95,6 +140,37 @@ impl TrustStore {
         lock(&self.shared.memory).state.latest_block
     }
 
+    /// Adopts what other processes have written, unless this one is accessing the file.
+    pub fn refresh_state(&self) {
+        if let Ok(mut status) = self.shared.file_status.try_lock()
+            && let Err(error) = self.shared.read_file(&mut status)
+        {
+            status.warn_once(&error);
+        }
+    }
+
+    /// Fails unless the file can be written. It writes the file unless the latest write has succeeded.
+    pub fn verify_writable(&self) -> Result<(), TrustError> {
+        let Some(file) = self.shared.file.as_ref() else { return Ok(()) };
+        if lock(&self.shared.memory).write_result != Some(Ok(())) {
+            let _status = lock(&self.shared.file_status);
+            let result = file.create_directory().and_then(|()| file.rewrite(&self.get_chain()));
+            lock(&self.shared.memory).write_result =
+                Some(result.map_err(|error| error.to_string()));
+        }
+        self.check_latest_write()
+    }
+
+    /// Fails if the latest write has failed. The writer repeats that write.
+    pub fn check_latest_write(&self) -> Result<(), TrustError> {
+        let result = lock(&self.shared.memory).write_result.clone();
+        result.unwrap_or(Ok(())).map_err(|cause| TrustError::Unwritable { cause })
+    }
+
+    pub fn check_block(&self, block: TrustedBlock) -> Result<(), Contradiction> {
+        lock(&self.shared.memory).state.check_block(block)
+    }
+
     pub fn record_chain(&self, chain: &Arc<Chain>) -> Result<(), Contradiction> {
         let mut memory = lock(&self.shared.memory);
         let get_start = |chain: &Chain| (chain.epoch(), chain.start_block());
@@ -108,12 +184,12 @@ impl TrustStore {
         Ok(())
     }
 
-    /// Makes `block` the trusted one if it follows that block without a gap in which the nodes can
-    /// have been rolled back. A restart skips slots.
+    /// Makes `block`, which is that of `header`, the trusted one if it follows that block without a gap
+    /// in which the nodes can have been rolled back.
     pub fn record_block(
         &self,
         block: TrustedBlock,
-        parent_id: BlockId,
+        header: &BlockHeader,
     ) -> Result<(), Contradiction> {
         let mut memory = lock(&self.shared.memory);
         memory.state.check_block(block)?;
@@ -123,10 +199,14 @@ impl TrustStore {
             if block.height <= trusted.height {
                 return Ok(());
             }
-            let has_all_slots = block.slot.0 - trusted.slot.0 == block.height.0 - trusted.height.0;
-            if parent_id != trusted.id && !(memory.is_linked && has_all_slots) {
+            let has_no_gap =
+                memory.is_linked && !header.is_fallback() && has_all_slots(trusted, block);
+            if header.parent_id != trusted.id && !has_no_gap {
                 return Ok(());
             }
+        }
+        if !header.is_fallback() {
+            memory.ancestry.add_regular_block(block);
         }
         self.set_block(&mut memory, block);
         Ok(())
@@ -158,6 +238,8 @@ impl TrustStore {
 impl Drop for TrustStore {
     fn drop(&mut self) {
         self.shared.write_file();
+        // The writer would repeat a failed write for ever.
+        lock(&self.shared.memory).is_closed = true;
     }
 }
 
@@ -167,19 +249,18 @@ impl Shared {
             self.write_file();
             thread::sleep(WRITE_INTERVAL);
             let mut memory = lock(&self.memory);
-            if !memory.is_dirty {
+            if !memory.is_dirty || memory.is_closed {
                 memory.has_writer = false;
                 return;
             }
         }
     }
 
-    fn read_file(&self) -> Result<(), TrustError> {
+    fn read_file(&self, status: &mut FileStatus) -> Result<(), TrustError> {
         let Some(file) = &self.file else { return Ok(()) };
-        let mut status = lock(&self.file_status);
         let metadata = file.path().metadata().ok();
         let version =
-            metadata.and_then(|metadata| Some((metadata.modified().ok()?, metadata.len())));
+            metadata.and_then(|file| Some((file.modified().ok()?, file.len(), file.ino())));
         if version != status.version {
             let chain = lock(&self.memory).state.chain.clone();
             self.adopt_state(file.read(&chain)?);
@@ -195,28 +276,52 @@ impl Shared {
         if !std::mem::take(&mut memory.is_dirty) {
             return;
         }
-        let state = memory.state.clone();
+        let (state, ancestry) = (memory.state.clone(), memory.ancestry.clone());
         drop(memory);
-        match file.merge(&state) {
+        let result = file.merge(&state, |block| ancestry.includes_block(block));
+        match &result {
             Ok(_) => status.has_warned = false,
-            Err(error) => {
-                status.warn_once(&error);
-                if let (TrustError::Contradiction { .. }, Ok(stored)) =
-                    (error, file.read(&state.chain))
-                {
-                    self.adopt_state(stored);
-                }
+            Err(error) => status.warn_once(error),
+        }
+        let stored = match result {
+            Err(TrustError::Contradiction { .. }) => file.read(&state.chain),
+            result => result,
+        };
+        let mut memory = lock(&self.memory);
+        memory.write_result = Some(stored.as_ref().map(drop).map_err(ToString::to_string));
+        let get_height = |state: &TrustState| state.latest_block.map(|block| block.height);
+        match stored {
+            Ok(stored)
+                if stored.latest_block == state.latest_block
+                    && stored.check_chain(&state.chain).is_ok() =>
+            {
+                memory.ancestry.stored_block = stored.latest_block;
             }
+            // Another process is ahead. This one compares their blocks once it has passed that height.
+            Ok(stored)
+                if get_height(&stored) > get_height(&state) && stored.merge(&state).is_ok() => {}
+            Ok(stored) => {
+                drop(memory);
+                self.adopt_state(stored);
+            }
+            Err(_) => memory.is_dirty = true,
         }
     }
 
     /// The file wins a contradiction, because an import may have changed it. The readers then meet
-    /// the contradiction with their next block.
+    /// the contradiction with their next block. It also wins with a block that is not known to be an
+    /// ancestor, which the readers then link to their own.
     fn adopt_state(&self, stored: TrustState) {
         let mut memory = lock(&self.memory);
-        let state = memory.state.merge(&stored).unwrap_or(stored);
-        memory.is_linked &= state.latest_block == memory.state.latest_block;
-        memory.state = state;
+        let stored_block = stored.latest_block;
+        let mut state = memory.state.merge(&stored).unwrap_or(stored);
+        if stored_block.is_some_and(|block| !memory.ancestry.includes_block(block)) {
+            state.latest_block = stored_block;
+        }
+        if state.latest_block != memory.state.latest_block {
+            (memory.is_linked, memory.ancestry.run_ends) = (false, Vec::new());
+        }
+        (memory.state, memory.ancestry.stored_block) = (state, stored_block);
     }
 }
 
@@ -226,7 +331,7 @@ impl FileStatus {
             match WARNING_HANDLER.get() {
                 Some(handler) => handler(error),
                 None => {
-                    tracing::warn!(%error, "the client continues without updating its trust file")
+                    tracing::warn!(%error, "the client submits nothing until it can write its trust file")
                 }
             }
         }

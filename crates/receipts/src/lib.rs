@@ -11,8 +11,8 @@ use hinterland_provisioning::files::SECRET_MODE;
 use hinterland_storage::sync_parent;
 use hinterland_trust::{Contradiction, TrustState, read_trust_state};
 use hinterland_types::{
-    BlockHeader, Chain, EpochProof, EpochRegistry, FinalityProof, Hash, ProofError, Receipt, Trade,
-    TransactionReceipt, parse_json_file,
+    BlockHeader, Chain, Epoch, EpochProof, EpochRegistry, FinalityProof, Hash, ProofError, Receipt,
+    Trade, TransactionReceipt, parse_json_file,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -60,13 +60,23 @@ fn parse_canonical<T: Serialize + DeserializeOwned>(
 pub struct ReceiptVerifier {
     epochs: EpochRegistry,
     trust: TrustState,
+    /// An epoch that two receipts end differently, so that neither's later epochs count.
+    forked_epoch: Option<Epoch>,
+    /// The epochs of a receipt whose restore contradicts the trust file. Only an import decides between
+    /// the two, so neither branch counts.
+    unimported_restore: Option<TrustState>,
 }
 
 impl ReceiptVerifier {
     pub fn new(chain: Arc<Chain>) -> Result<Self> {
         let cached = chain.to_genesis().with_certificate_cache(usize::MAX);
         let trust = read_trust_state(&Arc::new(cached))?;
-        Ok(Self { epochs: EpochRegistry::new(trust.chain.clone()), trust })
+        Ok(Self {
+            epochs: EpochRegistry::new(trust.chain.clone()),
+            trust,
+            forked_epoch: None,
+            unimported_restore: None,
+        })
     }
 
     /// Returns the chain in the latest epoch of the trust file and of the verified receipts.
@@ -74,7 +84,44 @@ impl ReceiptVerifier {
         self.epochs.get_chain()
     }
 
+    /// Adopts the epochs of the latest restore among `branches`, which are the epoch proofs of all
+    /// receipts, so that no verdict depends on their order. The trust file's epochs always remain.
+    pub fn select_epochs(&mut self, branches: &[Vec<Arc<EpochProof>>]) {
+        let verify_branch = |proofs: &Vec<Arc<EpochProof>>| {
+            let mut chain = self.trust.chain.to_genesis();
+            for proof in proofs {
+                let Ok(next) = chain.with_epoch(proof) else { break };
+                chain = next;
+            }
+            Arc::new(chain)
+        };
+        let (chains, contradicting): (Vec<_>, Vec<_>) = branches
+            .iter()
+            .map(verify_branch)
+            .partition(|chain| self.trust.check_chain(chain).is_ok());
+        let get_rank = |chain: &&Arc<Chain>| (chain.get_restore_epoch(), chain.epoch());
+        let latest = chains
+            .iter()
+            .chain([&self.trust.chain])
+            .max_by_key(get_rank)
+            .expect("one chain exists");
+        self.unimported_restore = (contradicting.iter().max_by_key(get_rank))
+            .filter(|chain| chain.get_restore_epoch() > latest.get_restore_epoch())
+            .map(|chain| TrustState::new(chain.clone()));
+        let find_forked_epoch = |other: &Arc<Chain>| match latest
+            .with_epochs(&other.list_epoch_proofs(other.epoch()))
+        {
+            Err(ProofError::ConflictingEpochEnd { epoch }) => Some(epoch),
+            _ => None,
+        };
+        self.forked_epoch = chains.iter().filter_map(find_forked_epoch).min();
+        self.epochs.advance_to(latest.clone());
+    }
+
     pub fn add_epoch(&self, proof: &Arc<EpochProof>) -> Result<()> {
+        if let Some(epoch) = self.forked_epoch.filter(|&epoch| epoch <= proof.get_epoch()) {
+            Err(ProofError::ConflictingEpochEnd { epoch })?;
+        }
         let chain = self.get_chain();
         let next = chain.with_epoch(proof)?;
         if next.epoch() > chain.epoch() {
@@ -86,7 +133,17 @@ impl ReceiptVerifier {
 
     /// Requires a verified `header`.
     pub fn check_header(&self, header: &BlockHeader) -> Result<()> {
-        Ok(self.trust.check_block(header.into())?)
+        if let Some(epoch) = self.forked_epoch.filter(|&epoch| epoch < header.epoch) {
+            Err(ProofError::ConflictingEpochEnd { epoch })?;
+        }
+        self.trust.check_block(header.into())?;
+        let restored = self.unimported_restore.as_ref();
+        match restored.map(|state| state.check_block(header.into())) {
+            Some(Err(Contradiction::AbandonedBranch { start_height })) => {
+                Err(Contradiction::UnimportedRestore { start_height }.into())
+            }
+            result => Ok(result.unwrap_or(Ok(()))?),
+        }
     }
 
     fn check_proofs(&self, epoch_proofs: &[Arc<EpochProof>], proof: &FinalityProof) -> Result<()> {
@@ -95,9 +152,7 @@ impl ReceiptVerifier {
     }
 
     pub fn verify_file(&self, path: &Path) -> Result<VerifiedReceipt> {
-        let size = fs::metadata(path)?.len();
-        ensure!(size <= MAX_RECEIPT_BYTES, "it has {size} bytes; the limit is {MAX_RECEIPT_BYTES}");
-        self.verify_json(&fs::read(path)?)
+        self.verify_json(&read_receipt_file(path)?)
     }
 
     /// Verifies the content of a receipt file.
@@ -193,6 +248,21 @@ impl ReceiptVerifier {
         new_receipt.epoch_proofs.iter().try_for_each(|proof| self.add_epoch(proof))?;
         self.verify_file(path)
     }
+}
+
+pub fn read_receipt_file(path: &Path) -> Result<Vec<u8>> {
+    let size = fs::metadata(path)?.len();
+    ensure!(size <= MAX_RECEIPT_BYTES, "it has {size} bytes; the limit is {MAX_RECEIPT_BYTES}");
+    Ok(fs::read(path)?)
+}
+
+/// Returns the unverified epoch proofs in the content of a receipt file, or none if it is malformed.
+pub fn parse_epoch_proofs(bytes: &[u8]) -> Vec<Arc<EpochProof>> {
+    #[derive(serde::Deserialize)]
+    struct Proofs {
+        epoch_proofs: Vec<Arc<EpochProof>>,
+    }
+    parse_json_file(bytes).map_or(Vec::new(), |proofs: Proofs| proofs.epoch_proofs)
 }
 
 fn is_of_other_branch(error: &anyhow::Error) -> bool {

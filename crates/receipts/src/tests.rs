@@ -10,7 +10,7 @@ fn create_receipt(fixture: &Fixture, height: u64) -> Receipt {
     let results = Arc::new(fixture.create_results(vec![Outcome::Settled]));
     let tree = ResultTree::new(fixture.chain.genesis_directory(), &batches, results);
     let header = BlockHeader {
-        epoch: Epoch(0),
+        epoch: fixture.chain.epoch(),
         height: Height(height),
         slot: Slot(height),
         parent_id: fixture.chain.genesis_block().id,
@@ -74,4 +74,38 @@ fn a_receipt_that_another_process_is_writing_is_not_replaced() {
     });
     assert_ne!(second_path, first_path);
     assert_eq!(fs::read(first_path).unwrap(), text);
+}
+
+/// Returns whether each of `receipts` is valid in one run of a verifier that trusts `chain`.
+fn verify_together(chain: &Arc<Chain>, receipts: [&Receipt; 2]) -> [bool; 2] {
+    let mut verifier = ReceiptVerifier::new(chain.clone()).unwrap();
+    let files = receipts.map(|receipt| serde_json::to_vec(receipt).unwrap());
+    verifier.select_epochs(&files.each_ref().map(|bytes| parse_epoch_proofs(bytes)));
+    files.map(|bytes| verifier.verify_json(&bytes).is_ok())
+}
+
+#[test]
+fn receipt_of_an_abandoned_epoch_is_invalid_in_either_order() {
+    let fixture = Fixture::default();
+    let changed = fixture.change_nodes(vec![NodeId::new(Role::Producer, 1)], vec![]);
+    let restored = fixture.restore(fixture.chain.genesis_block(), Epoch(1_000));
+    let [abandoned, kept] = [&changed, &restored].map(|fixture| create_receipt(fixture, 5));
+    assert_eq!(verify_together(&fixture.chain, [&abandoned, &abandoned]), [true, true]);
+    assert_eq!(verify_together(&fixture.chain, [&abandoned, &kept]), [false, true]);
+    assert_eq!(verify_together(&fixture.chain, [&kept, &abandoned]), [true, false]);
+
+    let directory = tempfile::tempdir().unwrap();
+    let file = hinterland_trust::TrustFile::new(directory.path().join("trust.json"));
+    file.import(&changed.chain).unwrap();
+    let trusting = Arc::new(Chain::clone(&fixture.chain).with_trust_file(file.path().into()));
+    assert_eq!(verify_together(&trusting, [&abandoned, &kept]), [false, false]);
+}
+
+#[test]
+fn receipts_that_end_one_epoch_differently_are_both_invalid() {
+    let fixture = Fixture::default();
+    let [first, second] = [1, 2].map(|index| {
+        create_receipt(&fixture.change_nodes(vec![NodeId::new(Role::Producer, index)], vec![]), 5)
+    });
+    assert_eq!(verify_together(&fixture.chain, [&first, &second]), [false, false]);
 }

@@ -13,6 +13,8 @@ use std::time::UNIX_EPOCH;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{Epoch, EpochProof, Height, SafetyRecord, Timestamp, View, encode};
 
+pub(crate) use hinterland_types::resolve_symbolic_links;
+
 use crate::envelope::{decode_envelope, encode_envelope};
 use crate::error::{IoContext, Result};
 use crate::files::{commit_file, ignore_data_loss, sync_file};
@@ -24,8 +26,6 @@ const SLOT_LENGTH: usize = 20 << 10;
 const SLOT_COUNT: usize = 2;
 const MARKER_FILE_NAME: &str = "watermark-marker";
 const FLOOR_MARKER_FILE_NAME: &str = "floor-marker";
-/// The limit of Linux for one path.
-const MAX_SYMBOLIC_LINK_COUNT: usize = 40;
 
 /// How far a validator has voted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -226,13 +226,6 @@ impl Watermark {
 
 fn get_birth_time_ns(metadata: &Metadata) -> Option<u128> {
     Some(metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos())
-}
-
-/// Unlike `fs::canonicalize`, it also follows a link whose target does not exist yet.
-fn resolve_symbolic_links(path: &Path) -> PathBuf {
-    let follow_link = |link: &PathBuf| Some(link.parent()?.join(fs::read_link(link).ok()?));
-    let paths = std::iter::successors(Some(path.to_owned()), follow_link);
-    paths.take(MAX_SYMBOLIC_LINK_COUNT).last().expect("the first element is path")
 }
 
 /// What a data directory has written outside itself. The loss of that file shows by this.

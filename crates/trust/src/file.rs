@@ -7,13 +7,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hinterland_types::{Chain, ChainId, EpochProof, ProofError, parse_json_file};
+use hinterland_types::{
+    Chain, ChainId, EpochProof, ProofError, parse_json_file, resolve_symbolic_links,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Contradiction, TrustState, TrustedBlock};
 
 /// The name of the trust file in a devnet's directory.
 pub const DEVNET_TRUST_FILE: &str = "trust.json";
+/// The environment variable whose value `off` turns the default trust file off.
+pub const TRUST_FILE_VARIABLE: &str = "HINTERLAND_TRUST_FILE";
 const FORMAT_VERSION: u32 = 1;
 /// A paused process may hold the lock.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,6 +33,12 @@ pub enum TrustError {
         path.display()
     )]
     Invalid { path: PathBuf, reason: String },
+    #[error(
+        "{cause}. Nothing is submitted without that file, because a fork could settle a trade twice. Set \
+         XDG_STATE_HOME to a writable directory that outlasts the program, or accept that risk with \
+         {TRUST_FILE_VARIABLE}=off"
+    )]
+    Unwritable { cause: String },
     #[error("cannot read the epoch_proofs of {}: {reason}", path.display())]
     InvalidCertificate { path: PathBuf, reason: String },
     #[error("the trust file {} is unchanged: {contradiction}", path.display())]
@@ -45,15 +55,19 @@ struct Content {
 }
 
 /// Returns the path of the trust file for `genesis_file`: in its devnet's directory, or else in the
-/// user's state directory. Returns `None` for a user without a home directory.
+/// user's state directory. Returns `None` if [`TRUST_FILE_VARIABLE`] turns the file off.
 pub fn find_trust_file(genesis_file: &Path, chain_id: ChainId) -> Option<PathBuf> {
-    let genesis_file = std::path::absolute(genesis_file).ok()?;
+    if std::env::var_os(TRUST_FILE_VARIABLE).is_some_and(|value| value == "off") {
+        return None;
+    }
+    let genesis_file = std::path::absolute(genesis_file).unwrap_or_else(|_| genesis_file.into());
     if genesis_file.with_file_name("devnet.json").exists() {
         return Some(genesis_file.with_file_name(DEVNET_TRUST_FILE));
     }
     let state_home = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
     let state_home = state_home.filter(|path| path.is_absolute());
-    let state_home = state_home.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
+    let state_home = state_home
+        .unwrap_or_else(|| std::env::home_dir().unwrap_or("/".into()).join(".local/state"));
     Some(state_home.join(format!("hinterland/trust/{chain_id}.json")))
 }
 
@@ -100,7 +114,8 @@ pub struct Import {
     pub backup: Option<PathBuf>,
 }
 
-/// Writers hold `flock` on `PATH.lock` and replace the file by a rename, so readers need no lock.
+/// Writers hold `flock` on `PATH.lock` and replace the file by a rename, so readers need no lock. If
+/// the path is a symbolic link, both apply to its target.
 #[derive(Debug, Clone)]
 pub struct TrustFile {
     path: PathBuf,
@@ -135,13 +150,28 @@ impl TrustFile {
         result.map_err(|error| self.create_io_error("create the directory of", error))
     }
 
-    /// Adds the epochs and the block of `state` to the file, and returns the file's new state.
-    pub fn merge(&self, state: &TrustState) -> Result<TrustState, TrustError> {
+    /// Adds the epochs of `state` to the file, and returns the file's new state. The block of `state`
+    /// replaces a lower one only if `is_ancestor` holds for that, because the two may be of different branches.
+    pub fn merge(
+        &self,
+        state: &TrustState,
+        is_ancestor: impl FnOnce(TrustedBlock) -> bool,
+    ) -> Result<TrustState, TrustError> {
         let _lock = self.acquire_lock()?;
         let previous = self.read(&state.chain)?;
-        let merged = previous.merge(state).map_err(|error| self.create_error(error))?;
+        let mut merged = previous.merge(state).map_err(|error| self.create_error(error))?;
+        if previous.latest_block.is_some_and(|block| !is_ancestor(block)) {
+            merged.latest_block = previous.latest_block;
+        }
         self.replace_state(&previous, &merged)?;
         Ok(merged)
+    }
+
+    /// Writes the file's own state again, which shows whether a later state could be written.
+    pub fn rewrite(&self, chain: &Chain) -> Result<(), TrustError> {
+        let _lock = self.acquire_lock()?;
+        write_state(&self.path, &self.read(chain)?)
+            .map_err(|error| self.create_io_error("write", error))
     }
 
     /// Applies [`TrustState::import`] to the file.
@@ -180,7 +210,7 @@ impl TrustFile {
             let lock = File::options()
                 .create(true)
                 .append(true)
-                .open(self.path.with_added_extension("lock"))?;
+                .open(resolve_symbolic_links(&self.path).with_added_extension("lock"))?;
             let deadline = Instant::now() + LOCK_TIMEOUT;
             loop {
                 match lock.try_lock() {
@@ -236,6 +266,7 @@ pub fn encode_state(TrustState { chain, latest_block }: &TrustState) -> String {
 }
 
 fn write_state(path: &Path, state: &TrustState) -> io::Result<()> {
+    let path = &resolve_symbolic_links(path);
     let temporary_path = path.with_added_extension("tmp");
     let mut file = File::create(&temporary_path)?;
     file.write_all(encode_state(state).as_bytes())?;

@@ -27,6 +27,11 @@ fn create_file() -> (Fixture, TempDir, TrustFile) {
     (Fixture::new(&FixtureConfig::default()), directory, file)
 }
 
+/// Merges a state whose block descends from that of the file.
+fn merge_linked(file: &TrustFile, state: &TrustState) -> Result<TrustState, TrustError> {
+    file.merge(state, |_| true)
+}
+
 #[track_caller]
 fn get_contradiction<T: std::fmt::Debug>(result: Result<T, TrustError>) -> Contradiction {
     match result {
@@ -44,7 +49,7 @@ fn concurrent_merges_keep_the_certificate_and_the_highest_block() {
     states.insert(4, create_state(&restored, latest));
     std::thread::scope(|scope| {
         for state in &states {
-            scope.spawn(|| file.merge(state).unwrap());
+            scope.spawn(|| merge_linked(&file, state).unwrap());
         }
     });
     let state = file.read(&fixture.chain).unwrap();
@@ -55,11 +60,11 @@ fn concurrent_merges_keep_the_certificate_and_the_highest_block() {
 fn restore_that_abandons_the_block_needs_an_import() {
     let (fixture, _directory, file) = create_file();
     let abandoned = create_state(&fixture, create_block(0, 51, 51));
-    file.merge(&abandoned).unwrap();
+    merge_linked(&file, &abandoned).unwrap();
     let restored = TrustState::new(restore(&fixture, 50, 1_000).chain);
     let start_height = Height(50);
     let expected = Contradiction::UnimportedRestore { start_height };
-    assert_eq!(get_contradiction(file.merge(&restored)), expected);
+    assert_eq!(get_contradiction(merge_linked(&file, &restored)), expected);
 
     let Import { state, backup, .. } = file.import(&restored.chain).unwrap();
     assert_eq!(state.latest_block.unwrap().height, start_height);
@@ -67,21 +72,21 @@ fn restore_that_abandons_the_block_needs_an_import() {
     assert_eq!(backup.latest_block, abandoned.latest_block);
     // A process that still runs on the abandoned branch cannot write it back.
     let expected = Contradiction::AbandonedBranch { start_height };
-    assert_eq!(get_contradiction(file.merge(&abandoned)), expected);
+    assert_eq!(get_contradiction(merge_linked(&file, &abandoned)), expected);
 }
 
 #[test]
 fn import_replaces_abandoned_epochs_and_never_undoes_a_later_restore() {
     let (fixture, _directory, file) = create_file();
     let [first, second] = [(60, 1_000), (50, 2_000)].map(|(h, epoch)| restore(&fixture, h, epoch));
-    file.merge(&create_state(&first, create_block(1_000, 70, 1_500))).unwrap();
+    merge_linked(&file, &create_state(&first, create_block(1_000, 70, 1_500))).unwrap();
     let start_height = Height(50);
-    let result = file.merge(&TrustState::new(second.chain.clone()));
+    let result = merge_linked(&file, &TrustState::new(second.chain.clone()));
     assert_eq!(get_contradiction(result), Contradiction::UnimportedRestore { start_height });
 
     file.import(&second.chain).unwrap();
     let latest = create_block(2_000, 55, 2_500);
-    file.merge(&create_state(&second, latest)).unwrap();
+    merge_linked(&file, &create_state(&second, latest)).unwrap();
     let expected = Contradiction::AbandonedBranch { start_height };
     assert_eq!(get_contradiction(file.import(&first.chain)), expected);
     for chain in [&second.chain, &fixture.chain] {
@@ -107,7 +112,7 @@ fn only_a_block_that_cannot_be_on_the_same_branch_is_a_fork() {
 fn invalid_file_is_refused_and_kept() {
     let (fixture, _directory, file) = create_file();
     let state = TrustState::new(restore(&fixture, 50, 1_000).chain);
-    file.merge(&state).unwrap();
+    merge_linked(&file, &state).unwrap();
     let text = fs::read_to_string(file.path()).unwrap();
     let chain_id = fixture.chain.id().to_string();
     for invalid in [
@@ -116,7 +121,7 @@ fn invalid_file_is_refused_and_kept() {
         text.replacen(&chain_id, &"0".repeat(64), 1),
     ] {
         fs::write(file.path(), &invalid).unwrap();
-        assert!(matches!(file.merge(&state), Err(TrustError::Invalid { .. })));
+        assert!(matches!(merge_linked(&file, &state), Err(TrustError::Invalid { .. })));
         assert_eq!(fs::read_to_string(file.path()).unwrap(), invalid);
     }
 }
@@ -127,4 +132,18 @@ fn reading_creates_no_file() {
     let chain = Arc::new((*fixture.chain).clone().with_trust_file(file.path().into()));
     assert_eq!(read_trust_state(&chain).unwrap().latest_block, None);
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn symbolic_link_stays_and_its_target_is_written() {
+    let (fixture, directory, target) = create_file();
+    let link = TrustFile::new(directory.path().join("link.json"));
+    std::os::unix::fs::symlink("trust.json", link.path()).unwrap();
+    for height in [1, 2] {
+        let block = create_block(0, height, height);
+        merge_linked(&link, &create_state(&fixture, block)).unwrap();
+        assert_eq!(target.read(&fixture.chain).unwrap().latest_block, Some(block));
+    }
+    assert!(link.path().is_symlink());
+    assert!(!link.path().with_added_extension("lock").exists(), "the target has the only lock");
 }

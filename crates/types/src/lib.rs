@@ -53,6 +53,7 @@ mod results;
 mod rules_version;
 mod schedule;
 mod settings;
+mod symbolic_links;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod time;
@@ -111,6 +112,7 @@ pub use result_tree::*;
 pub use results::*;
 pub use rules_version::*;
 pub use settings::*;
+pub use symbolic_links::resolve_symbolic_links;
 pub use time::*;
 pub use token::*;
 pub use topology::*;

@@ -12,12 +12,16 @@ _FORMAT_VERSION = 1
 
 
 def find_trust_file(genesis_file: Path, chain_id: bytes) -> Path | None:
-    """Returns a path in the devnet of `genesis_file`, or else in the user's state directory, if there is one."""
+    """Returns a path in the devnet of `genesis_file`, or else in the user's state directory, unless it is off."""
+    if os.environ.get("HINTERLAND_TRUST_FILE") == "off":
+        return None
     if os.path.exists(genesis_file.with_name("devnet.json")):
         return genesis_file.absolute().with_name("trust.json")
-    state_homes = map(Path, (os.environ.get("XDG_STATE_HOME", ""), os.path.expanduser("~/.local/state")))
+    state_homes = map(
+        Path, (os.environ.get("XDG_STATE_HOME", ""), os.path.expanduser("~/.local/state"), "/.local/state")
+    )
     paths = (home / f"hinterland/trust/{chain_id.hex()}.json" for home in state_homes if home.is_absolute())
-    return next(paths, None)
+    return next(paths)
 
 
 def read_trust_file(path: Path, chain_id: bytes) -> tuple[list[Json], Json]:

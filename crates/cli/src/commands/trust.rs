@@ -48,8 +48,7 @@ impl FileArgs {
     fn open(self) -> Result<(Chain, TrustFile)> {
         let chain = self.chain.load()?.to_genesis();
         let path = self.trust_file.or(chain.trust_file().map(PathBuf::from));
-        let path =
-            path.context("there is no home directory; set XDG_STATE_HOME or --trust-file")?;
+        let path = path.context("HINTERLAND_TRUST_FILE is off; unset it or pass --trust-file")?;
         Ok((chain, TrustFile::new(std::path::absolute(path)?)))
     }
 }

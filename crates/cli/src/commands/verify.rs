@@ -1,6 +1,6 @@
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_provisioning::files::create_private_directory;
@@ -11,7 +11,9 @@ use super::transaction;
 use crate::identity::load_chain;
 use crate::receipt_bundle::{BundleReader, is_bundle};
 use crate::terminal::open_standard_output;
-use hinterland_receipts::{ReceiptVerifier, VerifiedReceipt};
+use hinterland_receipts::{
+    ReceiptVerifier, VerifiedReceipt, parse_epoch_proofs, read_receipt_file,
+};
 
 /// Verifies receipts of trades and transactions against a genesis file, without a network.
 ///
@@ -41,7 +43,7 @@ pub fn run(args: Args) -> Result<()> {
         ensure!(path.exists(), "--trust-file {} does not exist", path.display());
         chain = chain.with_trust_file(path);
     }
-    let verifier = ReceiptVerifier::new(Arc::new(chain))?;
+    let mut verifier = ReceiptVerifier::new(Arc::new(chain))?;
     let mut paths = Vec::new();
     for path in args.receipts {
         if path.is_dir() {
@@ -54,27 +56,38 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(directory) = &args.extract {
         create_private_directory(directory)?;
     }
-    let verify_file = |path: &PathBuf| {
-        Ok(match verifier.verify_file(path)? {
+    let are_bundles = Vec::from_par_iter(paths.par_iter().map(|path| is_bundle(path)));
+    // A pipe can be read only once.
+    let read_pipe = |path: &PathBuf| read_receipt_file(path).ok();
+    let pipes = Vec::from_iter(
+        paths.iter().map(|path| (!path.is_file()).then(|| read_pipe(path)).flatten()),
+    );
+    let read_file =
+        |index: usize| pipes[index].clone().map_or_else(|| read_receipt_file(&paths[index]), Ok);
+    let branches = Mutex::new(Vec::new());
+    (0..paths.len()).into_par_iter().for_each(|index| {
+        let proofs = match are_bundles[index] {
+            true => {
+                BundleReader::open(&paths[index], &verifier).map(BundleReader::read_epoch_proofs)
+            }
+            false => read_file(index).map(|bytes| parse_epoch_proofs(&bytes)),
+        };
+        let (proofs, mut branches) =
+            (proofs.unwrap_or_default(), branches.lock().expect("no holder panics"));
+        if !branches.contains(&proofs) {
+            branches.push(proofs);
+        }
+    });
+    verifier.select_epochs(&branches.into_inner().expect("no holder panics"));
+    let verify_file = |index| {
+        Ok(match verifier.verify_json(&read_file(index)?)? {
             VerifiedReceipt::Trade(r) => describe_result(&r.trade, r.result, r.height),
             VerifiedReceipt::Transaction(receipt) => transaction::describe_receipt(&receipt),
         })
     };
-    // The verdicts must not depend on whether a restore precedes the receipts that it abandons.
-    let are_bundles = Vec::from_par_iter(paths.par_iter().map(|path| is_bundle(path)));
-    let bundles = paths.iter().zip(&are_bundles).filter(|&(_, &is_bundle)| is_bundle);
-    bundles
-        .flat_map(|(path, _)| BundleReader::open(path, &verifier))
-        .for_each(BundleReader::add_epochs);
-    let results = loop {
-        let restore_epoch = verifier.get_chain().get_restore_epoch();
-        let files = paths.par_iter().zip(&are_bundles);
-        let results: Vec<_> =
-            files.map(|(path, is_bundle)| (!is_bundle).then(|| verify_file(path))).collect();
-        if verifier.get_chain().get_restore_epoch() == restore_epoch {
-            break results;
-        }
-    };
+    let indexes = (0..paths.len()).into_par_iter();
+    let results =
+        Vec::from_par_iter(indexes.map(|index| (!are_bundles[index]).then(|| verify_file(index))));
 
     let mut report = Report { stdout: open_standard_output(), receipt_count: 0, invalid_count: 0 };
     for (path, result) in paths.iter().zip(results) {

@@ -50,6 +50,7 @@ async fn send_request(
 ) -> (RequestId, Reply, Instant) {
     let node = request.producer.into();
     let exchange = async {
+        reader.check_trust_writes().map_err(NodeError::from_transport)?;
         let response = reader.transport().send_request(
             node,
             "/v1/batches",

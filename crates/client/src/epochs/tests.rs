@@ -64,7 +64,7 @@ async fn validators_that_lack_the_start_of_their_epoch_do_not_give_the_current_h
     // Validators 3 to 9 finalize the change at height 2. The other three are a quorum of epoch 1.
     let removals = fixture.chain.iter_node_ids(Role::Validator).skip(4).collect();
     let next_chain = change_nodes(&fixture, &mut ledger, removals, NodeId::new(Role::Archive, 0));
-    let status = String::from_utf8(encode_status(&fixture.chain, Height(1))).unwrap();
+    let status = String::from_utf8(encode_status(&next_chain, Height(1))).unwrap();
     let respond = move |node: NodeId, path: &str| match path {
         "/v1/status" if node.index < 3 => {
             (200, status.replace("producer-0", &node.to_string()).into())
@@ -77,4 +77,43 @@ async fn validators_that_lack_the_start_of_their_epoch_do_not_give_the_current_h
     reader.epochs().advance_to(next_chain);
     let error = reader.synchronize_height().await.unwrap_err();
     assert!(error.reason.contains("the current height is unknown"), "{error}");
+}
+
+/// Returns a reader of a restored chain. validator-0 has missed the restore.
+async fn connect_beside_stale_validator() -> ChainReader {
+    let fixture = Fixture::default();
+    let mut ledger = create_ledger(&fixture);
+    let session = (get_utility_name(0), create_session().id, false);
+    let block = finalize_results(&fixture, &mut ledger, (Slot(1), 0, 0), &[], session);
+    let restored = fixture.restore(block.finality_proof.header().to_ref(), Epoch(1_000)).chain;
+    let abandoned = change_nodes(&fixture, &mut ledger, vec![], NodeId::new(Role::Archive, 0));
+    let respond = move |node: NodeId, path: &str| {
+        let chain = if node == NodeId::new(Role::Validator, 0) { &abandoned } else { &restored };
+        if path == "/v1/status" {
+            let status = String::from_utf8(encode_status(chain, Height(1))).unwrap();
+            (200, status.replace("producer-0", &node.to_string()).into())
+        } else if path.starts_with("/v1/epochs") {
+            let (epoch, epoch_proofs) = (chain.epoch(), chain.list_epoch_proofs(chain.epoch()));
+            (
+                200,
+                serde_json::to_vec(&EpochsResponse { height: None, epoch, epoch_proofs }).unwrap(),
+            )
+        } else {
+            (200, encode_block(&block.finality_proof))
+        }
+    };
+    connect_to_nodes(fixture.chain.clone(), Duration::ZERO, ClientOptions::default(), respond).await
+}
+
+#[tokio::test]
+async fn validator_that_missed_a_restore_does_not_give_the_epoch() {
+    // The order of the requests is random.
+    for _ in 0..8 {
+        let reader = connect_beside_stale_validator().await;
+        reader.synchronize_height().await.unwrap();
+        assert_eq!(reader.chain().epoch(), Epoch(1_000));
+        let reader = connect_beside_stale_validator().await;
+        reader.refresh_epochs(Duration::from_secs(60)).await;
+        assert_eq!((reader.chain().epoch(), reader.find_contradiction()), (Epoch(1_000), None));
+    }
 }

@@ -3,6 +3,9 @@
 //! A quorum has voted on the certificate of a final block, so every quorum includes an honest
 //! validator whose `certified_height` is at least that block's. A validator that reports too great a
 //! height is outvoted by the others, and one that reports too small a height changes nothing.
+//!
+//! A height counts only with its epoch. The quorum that has signed a restore no longer reports an earlier
+//! epoch, so the reader learns of the restore before it accepts an abandoned block of that height.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -308,12 +311,25 @@ impl ChainReader {
         if name.role != node.role || chain.get_node(name).is_none() || asked_url != own_url {
             ProofError::check_field("name", name, node)?;
         }
+        if response.epoch > chain.epoch() && self.confirm_reported_epoch(node, response.epoch) {
+            self.fetch_epochs_up_to(node, response.epoch).await?;
+        }
+        ProofError::check_field("epoch", response.epoch, self.chain().epoch())?;
         if !state.may_answer_reads() {
-            // The node may have left.
-            self.fetch_epochs(node).await?;
             return Err(NodeError::Transport(format!("the node is {state}")));
         }
         Ok(response)
+    }
+
+    /// Records the epoch of `node`, and returns whether f + 1 validators report it. One alone may have
+    /// missed a restore that abandons it.
+    fn confirm_reported_epoch(&self, node: NodeId, epoch: Epoch) -> bool {
+        let (chain, reported) =
+            (self.chain(), &mut self.0.trust.lock_observations().reported_epochs);
+        reported.insert(node, epoch);
+        let validators = chain.iter_node_ids(Role::Validator);
+        validators.filter(|node| reported.get(node) == Some(&epoch)).count()
+            > chain.fault_threshold()
     }
 
     pub(crate) fn get_status_timeout(&self) -> Duration {

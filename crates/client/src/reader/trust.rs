@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hinterland_api_types::ErrorCode;
 use hinterland_client_core::quorum::Quorum;
-use hinterland_trust::{Contradiction, TrustState, TrustedBlock};
+use hinterland_trust::{Contradiction, TrustError, TrustState, TrustedBlock};
 use hinterland_types::{BlockHeader, EpochProof, Height, NodeId, ProofError, Role};
 use tokio::time::{Instant, timeout};
 
@@ -32,6 +32,16 @@ impl ChainReader {
         let first_index = self.get_preferred_index();
         drop(self.query_roles(&[Role::Validator], first_index, max_duration, query).await);
         self.find_contradiction().map_or(Ok(()), Err)
+    }
+
+    /// Fails unless the trust file, if there is one, can be written. It may block for a sync.
+    pub(crate) fn verify_trust_file(&self) -> Result<(), TrustError> {
+        self.0.trust.store.verify_writable()
+    }
+
+    /// Fails while the writes of the trust file do.
+    pub(crate) fn check_trust_writes(&self) -> Result<(), TrustError> {
+        self.0.trust.store.check_latest_write()
     }
 
     pub(crate) fn get_trusted_height(&self) -> Height {
@@ -90,7 +100,7 @@ impl ChainReader {
     pub(super) fn record_trusted_header(&self, header: &BlockHeader) {
         let (trust, block) = (&self.0.trust, TrustedBlock::from(header));
         let recorded = trust.store.record_chain(&self.chain());
-        match recorded.and_then(|()| trust.store.record_block(block, header.parent_id)) {
+        match recorded.and_then(|()| trust.store.record_block(block, header)) {
             Ok(()) => {
                 let latest = &mut trust.lock_observations().latest_block;
                 *latest = latest.filter(|latest| latest.height > block.height).or(Some(block));
@@ -119,7 +129,12 @@ impl ChainReader {
     }
 
     /// A restore of an ended epoch stops this reader only once f + 1 of its validators serve it.
-    fn record_refused_proof(&self, proof: &EpochProof, error: &ProofError, base_url: &str) {
+    pub(crate) fn record_refused_proof(
+        &self,
+        proof: &EpochProof,
+        error: &ProofError,
+        base_url: &str,
+    ) {
         let chain = self.chain();
         let restore = proof.as_restore().filter(|r| r.next_epoch > chain.get_restore_epoch());
         let Some(restore) = restore else { return };
@@ -153,6 +168,12 @@ impl ChainReader {
             return;
         }
         let mut failed_at = trust.store.linking.lock().await;
+        // Another process may have verified a block of another branch since the trusted one.
+        trust.store.refresh_state();
+        let latest_block = trust.lock_observations().latest_block;
+        if let Some(Err(contradiction)) = latest_block.map(|block| trust.store.check_block(block)) {
+            trust.refuse_chain(contradiction);
+        }
         let may_retry = failed_at.is_none_or(|instant| instant.elapsed() > LINK_RETRY_INTERVAL);
         let Some((trusted, latest)) = find_gap().filter(|_| may_retry) else { return };
         if !self.query_witnesses(trusted, latest).await {

@@ -1,10 +1,10 @@
 //! What a reader trusts, and what it has verified since its start.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hinterland_trust::{Contradiction, TrustError, TrustedBlock};
-use hinterland_types::{Chain, NodeId};
+use hinterland_types::{Chain, Epoch, NodeId};
 use tokio::sync::watch;
 
 use crate::transport::NodeError;
@@ -25,6 +25,8 @@ pub(super) struct Observations {
     pub suspected_restore: Option<Contradiction>,
     /// The validators that have served a restore which contradicts the known epochs.
     pub restored_validators: BTreeSet<NodeId>,
+    /// The epoch in each validator's latest status.
+    pub reported_epochs: BTreeMap<NodeId, Epoch>,
 }
 
 impl ReaderTrust {

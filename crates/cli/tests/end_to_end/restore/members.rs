@@ -111,7 +111,7 @@ fn abandoned_receipts_fail_and_their_trades_settle_again_after_an_import() {
     workspace.submit_as_agent("other", &[("other", "30")], 0);
     let output = workspace.run_command(&format!("{VERIFY} lost other"), 1);
     assert!(
-        list_verdicts(&output) == ["valid", "INVALID"] && output.stdout.contains(hint),
+        list_verdicts(&output) == ["INVALID"; 2] && output.stdout.matches(hint).count() == 2,
         "{output:?}"
     );
 

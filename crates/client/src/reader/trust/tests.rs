@@ -1,12 +1,12 @@
 use hinterland_api_types::{EpochsResponse, ErrorResponse};
 use hinterland_trust::TrustFile;
-use hinterland_types::testing::{Fixture, FixtureConfig};
+use hinterland_types::testing::{Fixture, FixtureConfig, get_utility_name};
 use hinterland_types::{BlockId, Epoch, Hash, ProducerIndex, Slot};
 use tempfile::TempDir;
 
 use super::*;
 use crate::mock_node::{connect_to_nodes, encode_block};
-use crate::{ClientOptions, ReadErrorKind};
+use crate::{Client, ClientOptions, ConfigError, ReadErrorKind};
 
 /// The nodes of one chain, and a member whose trust file has the block at height 10 of slot 10.
 struct Network {
@@ -39,7 +39,7 @@ impl Network {
         let directory = TempDir::new().unwrap();
         let file = TrustFile::new(directory.path().join("trust.json"));
         let latest_block = Some((&create_header(Epoch(0), 10, 10)).into());
-        file.merge(&TrustState { chain: fixture.chain.clone(), latest_block }).unwrap();
+        file.merge(&TrustState { chain: fixture.chain.clone(), latest_block }, |_| true).unwrap();
         Self { fixture, file, _directory: directory }
     }
 
@@ -179,4 +179,75 @@ async fn reader_continues_if_it_cannot_write_the_file() {
     let fixture = network.fixture.clone();
     let reader = network.connect(move |_, height| Some((fixture.clone(), height))).await;
     assert_eq!(network.read_block(reader, 20).await, (None, 10));
+}
+
+#[tokio::test]
+async fn client_submits_only_while_it_can_write_the_file() {
+    let network = Network::new();
+    let temporary_path = network.file.path().with_added_extension("tmp");
+    let fixture = network.fixture.clone();
+    let reader = network.connect(move |_, height| Some((fixture.clone(), height))).await;
+    let name = get_utility_name(0);
+    let start_client = || {
+        let key = network.fixture.member_keys[&name].clone();
+        Client::from_reader(reader.clone(), name, key, &ClientOptions::default()).map(drop)
+    };
+    std::fs::create_dir(&temporary_path).unwrap();
+    assert!(matches!(start_client(), Err(ConfigError::Trust(TrustError::Unwritable { .. }))));
+    std::fs::remove_dir(&temporary_path).unwrap();
+    start_client().unwrap();
+
+    std::fs::create_dir(&temporary_path).unwrap();
+    reader.get_block(Height(20)).await.unwrap();
+    crate::flush_trust_files();
+    assert!(reader.check_trust_writes().is_err());
+    std::fs::remove_dir(&temporary_path).unwrap();
+    crate::flush_trust_files();
+    assert!(reader.check_trust_writes().is_ok());
+    assert_eq!(network.read_block(reader, 20).await, (None, 20));
+}
+
+impl Network {
+    /// Writes the block of `height` and `slot` as another process does.
+    fn store_block(&self, height: u64, slot: u64) {
+        let latest_block = Some((&create_header(Epoch(0), height, slot)).into());
+        let state = TrustState { chain: self.fixture.chain.clone(), latest_block };
+        self.file.merge(&state, |_| true).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn idle_reader_refuses_a_fork_that_only_another_process_has_evidence_of() {
+    for height in [13, 20] {
+        let network = Network::new();
+        let fixture = network.fixture.clone();
+        let find_block = move |_, height| {
+            Some((fixture.clone(), if height > 12 { 100 + height } else { height }))
+        };
+        let reader = network.connect(find_block).await;
+        reader.get_block(Height(10)).await.unwrap();
+        network.store_block(15, 15);
+        let result = network.read_block(reader, height).await;
+        assert!(matches!(result, (Some(Contradiction::Fork { .. }), 15)), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn write_keeps_a_block_of_another_process_unless_it_is_an_ancestor() {
+    for (other_slot, expected_height) in [(15, 20), (13, 13)] {
+        let network = Network::new();
+        let fixture = network.fixture.clone();
+        let reader = network.connect(move |_, height| Some((fixture.clone(), height))).await;
+        let store = &reader.0.trust.store;
+        // This process follows the branch that skips two slots after height 10.
+        let other_height = 13;
+        network.store_block(other_height, other_slot);
+        let header = create_header(Epoch(0), 11, 13);
+        store.link_block(store.get_block().unwrap(), (&header).into());
+        let header = create_header(Epoch(0), 20, 22);
+        store.record_block((&header).into(), &header).unwrap();
+        crate::flush_trust_files();
+        let stored = network.file.read(&network.fixture.chain).unwrap().latest_block;
+        assert_eq!(stored.unwrap().height.0, expected_height);
+    }
 }
