@@ -89,11 +89,14 @@ def test_trusted_block_advances_from_genesis(devnet, tmp_path):
     assert chain.trusted_block.ref.height >= height
 
 
-def test_client_does_not_start_if_it_cannot_write_the_file(devnet, tmp_path):
+def test_client_submits_nothing_if_it_cannot_write_the_file(devnet, tmp_path):
     (tmp_path / "trust.json.lock").mkdir()
     chain = Chain.load(devnet.directory / "genesis.json", tmp_path / "trust.json")
-    with pytest.raises(VerificationError, match="Nothing is submitted without that file"):
-        Client(chain, devnet.load_signer("exchange"))
+    with (
+        Client(chain, devnet.load_signer("exchange")) as client,
+        pytest.raises(VerificationError, match="Nothing is submitted without that file"),
+    ):
+        client.submit([create_trade()])
 
 
 @pytest.mark.parametrize("text", ["", "[]", '{"format_version": 1}'])
