@@ -18,6 +18,10 @@ its header and not its trailer, because that is also exactly one lost row. `--ex
 
 **What stays accepted, on purpose.** `replaces cancelled T-7` is free text about another trade. `CAD-12` and `NOK4711` are ids. `try`, `sek`, `cad`, `ron` and `aud` count in a header only in capitals. `KW` may be initials.
 
+**What a second tester found.** The first version refused `Good till cancelled`, `EOF,20300131,141500`, `FOOTER,Page 1` and `Check OK/NOK`. It accepted `Trade cancelled by seller`, psql's `(4 rows)`,
+a count in a comment, `AMOUNTGBP` and `US$1052.50`. An unlabelled number from 10,000 that is ten times the trades now counts as a time, so a file that has lost nine tenths of its rows above such a trailer passes.
+A generator of 144 variants of two samples found nothing else.
+
 **Cost.** A file with a reporting currency beside the ledger's needs `--ignore-column` once.
 
 **Tests.** `compares_the_currency_of_titles_notes_and_dollar_signs_with_the_ledger`, `refuses_a_value_that_changes_the_meaning_of_its_row…`, `control_record_that_counts_other_rows_is_refused…`, and

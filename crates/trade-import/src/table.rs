@@ -79,7 +79,7 @@ struct TableBuilder<'a> {
     first_commented_trade: Option<u64>,
     /// The number of the last `rows` that are control records or notes.
     trailer_count: usize,
-    /// The counts that those rows state.
+    /// The counts that those rows, and the comments among them, state.
     control_counts: Vec<ControlCount>,
     truncation: Option<String>,
 }
@@ -202,6 +202,9 @@ impl TableBuilder<'_> {
             self.extra_columns.check_note(record.iter().filter(|cell| !has_digit(cell)), number)?;
         }
         if quote_defect.is_none() && self.skip_row(source, &cells)? {
+            if has_comment_mark(record, options.hash_rows) {
+                self.control_counts.extend(ControlCount::parse(record, number));
+            }
             return Ok(());
         }
         // Beyond the limit, such rows are reported as errors.
@@ -278,10 +281,11 @@ impl TableBuilder<'_> {
             let trailers = rows.split_off(rows.len() - self.trailer_count);
             self.samples.truncate(trailers[0].number.into());
             skipped_row_numbers.extend(trailers.iter().map(|row| u64::from(row.number)));
-            if self.options.table.expected_row_count.is_none() && self.truncation.is_none() {
-                for count in &self.control_counts {
-                    count.check_counts(rows.len(), trailers.len())?;
-                }
+        }
+        let is_complete = self.trailer_count <= MAX_TRAILER_ROWS && self.truncation.is_none();
+        if is_complete && self.options.table.expected_row_count.is_none() {
+            for count in &self.control_counts {
+                count.check_counts(rows.len(), self.trailer_count)?;
             }
         }
         // If every trade starts with the mark, it may be part of the first cell.

@@ -11,7 +11,7 @@ use hinterland_provisioning::output_file::OutputTarget;
 use hinterland_trade_import::read_trade_bytes;
 use hinterland_types::PaymentRow;
 
-use super::transaction::{create_transaction, describe_payments};
+use super::transaction::{PaymentOptions, create_transaction, describe_payments};
 use crate::session::{Session, SessionArgs};
 use crate::terminal::print_line;
 
@@ -29,11 +29,13 @@ pub struct Args {
     /// A new or empty directory
     #[arg(long, value_name = "OUTPUT_DIRECTORY")]
     output: PathBuf,
+    #[command(flatten)]
+    payments: PaymentOptions,
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
 }
 
-pub fn run(Args { session, house_iban, output, files }: Args) -> Result<()> {
+pub fn run(Args { session, house_iban, output, payments, files }: Args) -> Result<()> {
     let read_file = |path: &PathBuf| {
         let transactions =
             read_trade_bytes(path).and_then(|bytes| parse_statement(&bytes, &house_iban));
@@ -83,6 +85,7 @@ pub fn run(Args { session, house_iban, output, files }: Args) -> Result<()> {
     OutputTarget::resolve(&unmatched_path)?.write(|file| write_unmatched_csv(file, &unmatched))?;
     for (action, number) in split_into_actions(rows).into_iter().zip(1..) {
         let path = output.join(format!("payments-{number:03}.json"));
+        let action = payments.apply_to(action);
         let description = describe_payments(action.get_payment_rows());
         create_json(&path, &create_transaction(&session.chain, action, None)?, SECRET_MODE)?;
         print_line(format_args!("{}: {description}", path.display()))?;

@@ -55,8 +55,12 @@ pub fn replay_from_checkpoint(
     let chain = Arc::new(load_epochs(directory, chain)?);
     let RestoredState { mut ledger, mut writer, .. } = state.restore_without_log(&chain)?;
     // A replay learns of epochs ahead of its block, and a restore may have abandoned those since.
-    let height = ledger.get_view().block().height;
-    let reached = chain.iter_epochs().rfind(|chain| chain.start_block().height < height);
+    // A change comes with the last block of its epoch, and a restore with the block after its start.
+    let block = ledger.get_view().block();
+    let reached = chain.iter_epochs().rfind(|chain| {
+        let is_change = chain.start_proof().is_some_and(|proof| proof.as_restore().is_none());
+        chain.start_block().height < block.height || (is_change && chain.start_block() == block)
+    });
     let chain = Arc::new(reached.unwrap_or_else(|| chain.to_genesis()));
     ledger.set_chain(chain.clone());
     let mut stored_epoch = chain.epoch();

@@ -102,6 +102,18 @@ fn replay_continues_from_its_checkpoint_and_only_on_the_same_chain() {
         assert!(whole.stdout.ends_with(end), "{} does not end with {end}", whole.stdout);
     }
     assert!(workspace.run_command(&replay, 0).stdout.contains("valid: 0 confirmations"));
+    // A checkpoint can be at any block, also at the last one of an epoch.
+    let bytes = fs::read(workspace.resolve_path("chain.bin")).unwrap();
+    let mut reader = &bytes[..];
+    read_export_header(&mut reader, workspace.open_devnet().chain()).unwrap();
+    while ExportRecord::read_from(&mut reader).unwrap().is_some() {
+        fs::write(workspace.resolve_path("prefix.bin"), &bytes[..bytes.len() - reader.len()])
+            .unwrap();
+        workspace.run_command(
+            &format!("{} --checkpoint each", REPLAY.replace("chain.bin", "prefix.bin")),
+            0,
+        );
+    }
     let output = workspace.run_command(&replay.replace("chain.bin", "short.bin"), 1);
     assert!(output.stderr.contains("lacks the block of the checkpoint"), "{}", output.stderr);
 }

@@ -103,6 +103,7 @@ fn look_alike_reference_stops_only_an_equal_payment_and_a_duplicate_names_the_ea
     let applied = workspace.run_command(&submission, 0);
     workspace.wait_for_result(&applied.stdout);
     assert_eq!(workspace.run_command(&submission, 0).stdout, applied.stdout);
+    apply_payment("utility-000 100 --reference BK7l --allow-similar-reference", 1);
     assert_eq!(workspace.read_account("utility-000"), "active 200.00000 1000000000.00000");
 }
 

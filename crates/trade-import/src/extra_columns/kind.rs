@@ -127,7 +127,11 @@ const VOID_PARTICIPLES: &[&str] = &[
 /// With these words, a header such as `status_date` only describes a status.
 const ATTRIBUTE_WORDS: &[&str] = &["id", "date", "time", "timestamp", "at", "on", "by", "reason"];
 /// With these words, a cell that ends with a participle such as `cancelled` denies it.
-const NEGATIONS: &[&str] = &["not", "no", "non", "never", "t", "nicht", "if", "unless"];
+const NEGATIONS: &[&str] =
+    &["not", "no", "non", "never", "isn", "wasn", "nicht", "if", "unless", "until", "till", "til"];
+/// A header may join these to the code of a currency, as `AMOUNTGBP` does.
+const AMOUNT_WORDS: &[&str] =
+    &["", "amount", "amt", "value", "total", "price", "notional", "sum", "net", "gross"];
 const TRUE_VALUES: &[&str] = &["1", "true", "t", "yes", "y", "x", "ja", "wahr"];
 const FALSE_VALUES: &[&str] = &["0", "false", "f", "no", "n", "nein", "falsch", "null"];
 /// These show the unit of a term in a column with any header.
@@ -199,7 +203,9 @@ impl ColumnKind {
     /// Returns the part of a cell with `text` that states the currency of its row, as `GBP` does in `1,052.50 GBP`.
     pub fn find_currency_text(self, text: &str) -> Option<&str> {
         let unit =
-            text.trim_matches(|c: char| c.is_whitespace() || "0123456789.,'+-()".contains(c));
+            text.trim_matches(|c: char| c.is_whitespace() || "0123456789.,'’+-−()".contains(c));
+        let unit =
+            if matches!(unit, "US$" | "A$" | "AU$" | "C$" | "CA$" | "NZ$") { "$" } else { unit };
         let (amount_unit, energy_unit) = unit.split_once('/').unwrap_or((unit, ""));
         // `EUR-12` and `CAD4711` are ids.
         let is_id = text.starts_with(char::is_alphabetic)
@@ -244,11 +250,15 @@ impl ColumnKind {
     }
 }
 
-/// Matches `Void`, `TradeCancel`, `Cancelled by trader` and `Spot trade cancelled`.
+/// Matches `Void`, `TradeCancel`, `Trade cancelled by seller` and `Spot trade cancelled`.
 fn is_void_phrase(text: &str) -> bool {
     let is_in = |list: &[&str], word: &str| list.iter().any(|item| item.eq_ignore_ascii_case(word));
     let iter_words = || text.split(|c: char| !c.is_alphabetic());
-    let starts_void = iter_words().next().is_some_and(|word| is_in(VOID_PARTICIPLES, word));
+    let is_subject =
+        |word: &str| word.is_empty() || (is_in(FLAG_WORDS, word) && !is_in(FALSE_VALUES, word));
+    let starts_void = iter_words()
+        .find(|word| !is_subject(word))
+        .is_some_and(|word| is_in(VOID_PARTICIPLES, word));
     let ends_void = iter_words()
         .rfind(|word| !word.is_empty())
         .is_some_and(|word| is_in(VOID_PARTICIPLES, word))
@@ -338,8 +348,14 @@ pub fn list_header_currencies(header: &str) -> Vec<&str> {
     let words = split_words(header);
     let is_stated = |code: &str| match code.starts_with(char::is_alphabetic) {
         true => {
-            words.iter().any(|word| word.eq_ignore_ascii_case(code))
+            let lowercase = code.to_lowercase();
+            let has_code = |word: &String| {
+                let rest = word.strip_prefix(&lowercase).or(word.strip_suffix(&lowercase));
+                rest.is_some_and(|rest| AMOUNT_WORDS.contains(&rest))
+            };
+            words.iter().any(has_code)
                 && (header.contains(code) || !WORD_LIKE_CODES.contains(&code))
+                && !(code == "NOK" && words.iter().any(|word| word == "ok"))
         }
         false => header.contains(code),
     };

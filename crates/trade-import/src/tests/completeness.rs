@@ -176,6 +176,8 @@ fn control_record_that_counts_other_rows_is_refused_unless_the_count_is_confirme
         "Record count: {}",
         "rows={}",
         "{} trades",
+        "({} rows affected)",
+        "Number of records: {}.",
     ];
     for record in records {
         for count in ["2", "4", "5"] {
@@ -189,7 +191,19 @@ fn control_record_that_counts_other_rows_is_refused_unless_the_count_is_confirme
             assert_eq!(parse_in_utc(text, table).map(|trades| trades.len()), Ok(2));
         }
     }
-    for note in ["Page {}", "{} trades await approval", "EOF,20300131", "End of day {}"] {
+    assert_refused(&create_file("# Record count: {}", "7"), "a control record with the count 7,");
+    let large_file = format!("{HEADER}\n{}Record count: 1,500\n", format!("{ROW}\n").repeat(1_500));
+    assert!(parse_file(large_file, &ReadOptions::default()).is_ok());
+    for note in [
+        "EOF,20300131,141500",
+        "EOF,300131",
+        "FOOTER,Page 1",
+        "End of file 1 of 1",
+        "Page {}",
+        "{} trades await approval",
+        "EOF,20300131",
+        "End of day {}",
+    ] {
         assert!(parse_file(create_file(note, "7"), &ReadOptions::default()).is_ok(), "{note}");
     }
 }

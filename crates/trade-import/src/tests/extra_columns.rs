@@ -62,6 +62,8 @@ fn refuses_a_value_that_changes_the_meaning_of_its_row_unless_the_column_is_igno
         ("ExecType", "exectype", "Trade", "TradeCancel"),
         ("Trade Type", "trade_type", "Trade not cancelled", "Trade Cancelled"),
         ("note", "note", "replaces cancelled T-7", "Spot trade was cancelled."),
+        ("note", "note", "Good till cancelled", "Trade cancelled by seller"),
+        ("note", "note", "It isn't cancelled", "T-1 cancelled"),
         ("Lifecycle", "lifecycle", "NEWT", "CNCL"),
         ("Stornokennzeichen", "stornokennzeichen", "", "X"),
         ("Trading Unit", "trading_unit", "Power", "kW"),
@@ -95,6 +97,7 @@ fn names_ordinary_columns_and_needs_no_option_for_them() {
         ("side", ["BUY", "SELL"]),
         ("approved_by", ["Anna", ""]),
         ("try_count", ["1", "2"]),
+        ("check_ok_nok", ["OK", "OK"]),
         ("book", ["CAD-12", "NOK4711"]),
     ] {
         let expected = format!("these columns are ignored, and not sent: {header}");
@@ -152,6 +155,10 @@ fn compares_the_currency_of_titles_notes_and_dollar_signs_with_the_ledger() {
         (create_column("Value (£)", &["1052.50"]), "GBP", "EUR"),
         (create_column("Amount (GBP)", &["1052.50"]), "GBP", "EUR"),
         (create_column("amount_gbp", &["1052.50"]), "GBP", "EUR"),
+        (create_column("GBPAmount", &["1052.50"]), "GBP", "EUR"),
+        (create_column("AMOUNTGBP", &["1052.50"]), "GBP", "EUR"),
+        (create_column("Total", &["−1’052.50 CHF"]), "CHF", "EUR"),
+        (create_column("Total", &["US$1052.50"]), "USD", "EUR"),
         (create_column("TotalSEK", &["1052.50"]), "SEK", "EUR"),
         (create_column("Total", &["1052.50 GBP"]), "GBP", "EUR"),
         (create_column("Total", &["GBP -1052.50"]), "GBP", "EUR"),

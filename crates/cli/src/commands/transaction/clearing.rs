@@ -197,11 +197,17 @@ pub fn print_action(action: &AdminAction) -> Result<()> {
 pub fn print_row_outcomes(receipt: &TransactionReceipt) -> Result<usize> {
     let outcomes = receipt.result.details.iter().flat_map(|details| &details.row_outcomes);
     let (_, rows) = describe_rows(&receipt.transaction.action).unwrap_or_default();
+    // Such a row stands for `record_payment`, whose repetition fails because its payout is sent afterwards.
+    let is_single_payment = matches!(
+        receipt.transaction.action.get_payment_rows(),
+        [PaymentRow { cycle: None, allow_similar_reference: true, .. }]
+    );
     let mut refusal_count = 0;
     for ((row, &outcome), number) in rows.iter().zip(outcomes).zip(1..) {
         if outcome != TransactionOutcome::Applied {
             print_line(format_args!("row {number}\t{outcome}\t{row}"))?;
-            refusal_count += usize::from(outcome != TransactionOutcome::AlreadyRecorded);
+            refusal_count +=
+                usize::from(is_single_payment || outcome != TransactionOutcome::AlreadyRecorded);
         }
     }
     Ok(refusal_count)
