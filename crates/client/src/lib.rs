@@ -6,6 +6,7 @@
 mod administration;
 mod awaiting;
 mod client;
+mod closed_sessions;
 mod connector;
 mod delivery;
 mod descriptors;
@@ -30,7 +31,6 @@ mod refusals;
 mod transport;
 mod trust_store;
 
-pub use administration::SimilarReference;
 pub use client::*;
 pub use connector::list_connection_failures;
 pub use delivery::Updates;

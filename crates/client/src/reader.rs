@@ -10,6 +10,8 @@ mod earlier_results;
 mod history;
 mod house_feed;
 mod monitoring;
+mod own_terms;
+mod payments;
 mod query;
 mod screening;
 mod search;

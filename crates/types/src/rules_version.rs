@@ -19,19 +19,21 @@ pub enum RulesVersion {
     V3 = 3,
     #[display("4")]
     V4 = 4,
-    #[cfg(feature = "next-release")]
     #[display("5")]
     V5 = 5,
+    #[cfg(feature = "next-release")]
+    #[display("6")]
+    V6 = 6,
 }
 
 impl RulesVersion {
     /// The version of the blocks that producers build until the chain activates a [`crate::Release`].
-    pub const WITHOUT_RELEASE: Self = Self::V4;
+    pub const WITHOUT_RELEASE: Self = Self::V5;
     /// The version of this binary's release.
     #[cfg(not(feature = "next-release"))]
-    pub const LATEST: Self = Self::V4;
-    #[cfg(feature = "next-release")]
     pub const LATEST: Self = Self::V5;
+    #[cfg(feature = "next-release")]
+    pub const LATEST: Self = Self::V6;
 
     /// Returns `None` for a version that this binary does not have.
     pub fn from_number(number: u32) -> Option<Self> {
@@ -46,7 +48,8 @@ impl RulesVersion {
     /// The features of a released version never change, because its stored blocks must keep their
     /// outcomes and roots.
     pub fn get_rules(self) -> Rules {
-        let [from_v2, from_v3, from_v4] = [Self::V2, Self::V3, Self::V4].map(|first| self >= first);
+        let [from_v2, from_v3, from_v4, from_v5] =
+            [Self::V2, Self::V3, Self::V4, Self::V5].map(|first| self >= first);
         Rules {
             version: self,
             has_intents: from_v2,
@@ -68,6 +71,7 @@ impl RulesVersion {
             has_lost_blocks: from_v4,
             has_clearing: from_v4,
             has_pending_changes: from_v4,
+            has_payment_extensions: from_v5,
             min_quota_pool_units: match self {
                 Self::V1 => None,
                 Self::V2 => Some(750_000),
@@ -125,6 +129,9 @@ pub struct Rules {
     pub has_clearing: bool,
     /// A change of the nodes ends the epoch only once its nodes are ready, and can name a release.
     pub has_pending_changes: bool,
+    /// A payment row can have further references and a booking date. A reference that looks like that
+    /// of an equal payment is a duplicate, unless its row allows it.
+    pub has_payment_extensions: bool,
     /// The least size of the common pool of pending confirmations. `None` leaves `pending_quota` as
     /// the only limit.
     pub min_quota_pool_units: Option<u64>,

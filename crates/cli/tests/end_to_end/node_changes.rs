@@ -113,18 +113,16 @@ fn blocks_continue_until_the_added_validator_runs_with_a_safety_record_at_its_ad
 }
 
 #[test]
-fn a_change_waits_while_two_of_four_validators_cannot_write_their_watermarks() {
+fn a_change_waits_while_its_added_node_cannot_write_its_watermark() {
     let workspace = start_devnet();
-    let links = ["validator-0", "validator-1"].map(|name| {
-        let link = workspace.load_config(name).get_watermark_path().with_added_extension("tmp");
-        // The file exists for a moment during each write.
-        wait_for_value("a link", || std::os::unix::fs::symlink("/dev/full", &link).ok());
-        link
-    });
-    propose_change(&workspace, &format_update(&prepare_addition(&workspace, "leader-1")));
-    wait_for_refusal(&workspace, &["needs 3 of its validators", "cannot write epoch_floor_file"]);
+    let update = prepare_addition(&workspace, "leader-1");
+    let link = workspace.load_config("leader-1").get_watermark_path().with_added_extension("tmp");
+    // The file exists for a moment during each write.
+    wait_for_value("a link", || std::os::unix::fs::symlink("/dev/full", &link).ok());
+    propose_change(&workspace, &format_update(&update));
+    wait_for_refusal(&workspace, &["leader-1", "cannot write epoch_floor_file"]);
     workspace.submit_as_agent("before", &[("a", "50")], 0);
-    links.iter().for_each(|link| fs::remove_file(link).unwrap());
+    fs::remove_file(link).unwrap();
     workspace.run_command(SUBMISSION, 0);
     workspace.submit_as_agent("after", &[("b", "50")], 0);
 }
@@ -180,6 +178,23 @@ fn a_change_is_not_sent_while_no_producer_answers_at_its_api_url() {
     let error = workspace.run_command(&format!("{submission} --timeout-s 2 wrong.json"), 1).stderr;
     assert!(error.contains("api_url of producer-0"), "{error}");
     workspace.run_command(&format!("{submission} change.json"), 0);
+}
+
+#[test]
+fn a_change_is_not_sent_if_the_producers_that_it_keeps_are_down() {
+    let workspace = Workspace::with_devnet("--block-interval-ms 100");
+    kill_nodes(&workspace, "producer-1 producer-2");
+    let api_url = workspace.get_node("validator-0").api_url;
+    let mistyped =
+        format_update(&NodeUpdate { api_url, ..prepare_addition(&workspace, "producer-3") });
+    for (addition, expected) in
+        [("", "api_url of producer-1"), (&mistyped, "api_url of producer-3")]
+    {
+        propose_change(&workspace, &format!("{addition} --remove producer-0"));
+        let error = workspace.run_command(&format!("{SUBMISSION} --timeout-s 2"), 1).stderr;
+        assert!(error.contains("did not send") && error.contains(expected), "{error}");
+    }
+    workspace.submit_as_agent("out", &[("a", "50")], 0);
 }
 
 #[test]
