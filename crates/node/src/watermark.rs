@@ -236,7 +236,11 @@ impl EpochWatermark {
             Some((slots, created_at)) if created_at.elapsed() < REPLACEMENT_INTERVAL => {
                 slots.store_record(file.content.last_vote, record)
             }
-            _ => self.replace_file(file),
+            Some((slots, created_at)) => {
+                *created_at = Instant::now();
+                slots.renew_file(&file.content)
+            }
+            None => self.replace_file(file),
         };
         self.report_write(file, result);
     }

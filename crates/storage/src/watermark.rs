@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +18,7 @@ pub(crate) use hinterland_types::resolve_symbolic_links;
 
 use crate::envelope::{decode_envelope, encode_envelope};
 use crate::error::{IoContext, Result};
-use crate::files::{commit_file, ignore_data_loss, sync_file};
+use crate::files::{commit_file, ignore_data_loss, sync_file, sync_parent};
 
 /// Starts the content. An epoch floor, which is the file of earlier releases, has its number of proofs there.
 const FORMAT_TAG: u32 = u32::MAX;
@@ -92,20 +93,56 @@ pub struct WatermarkSlots {
     file: File,
     path: PathBuf,
     sequence: u64,
+    /// The target of a rename that is not durable yet.
+    unsynced_entry: Option<PathBuf>,
+}
+
+/// Runs `first` on another thread and `second` on this one, so that their syncs overlap.
+fn run_in_parallel<T: Send>(
+    first: impl FnOnce() -> io::Result<T> + Send,
+    second: impl FnOnce() -> io::Result<()>,
+) -> io::Result<T> {
+    thread::scope(|scope| {
+        let first = thread::Builder::new().spawn_scoped(scope, first)?;
+        second().and(first.join().expect("a panic aborts the process"))
+    })
 }
 
 impl WatermarkSlots {
-    /// Durably sets [`Watermark::last_vote`] and [`Watermark::latest_record`] with one `fdatasync`.
+    /// Durably sets [`Watermark::last_vote`] and [`Watermark::latest_record`] in the time of one sync.
     pub fn store_record(
         &mut self,
         last_vote: Option<VoteMark>,
         record: &SafetyRecord,
     ) -> Result<()> {
+        self.write_slot(last_vote, record).context("write", &self.path)
+    }
+
+    /// Like [`Self::store_record`] for the record of `watermark`, and also replaces the file. Both files
+    /// then hold that record, so only the next one needs the rename to be durable.
+    pub fn renew_file(&mut self, watermark: &Watermark) -> Result<()> {
+        let record = watermark.latest_record.as_ref().expect("a file with slots has a record");
+        let target = resolve_symbolic_links(&self.path);
+        let create_file = || {
+            let (file, temporary_path) = watermark.write_temporary_file(&target)?;
+            file.sync_all().map(|()| (file, temporary_path))
+        };
+        let result = run_in_parallel(create_file, || self.write_slot(watermark.last_vote, record));
+        let (file, temporary_path) = result.context("create", &self.path)?;
+        fs::rename(temporary_path, &target).context("create", &self.path)?;
+        (self.file, self.sequence, self.unsynced_entry) = (file, 0, Some(target));
+        Ok(())
+    }
+
+    fn write_slot(&mut self, last_vote: Option<VoteMark>, record: &SafetyRecord) -> io::Result<()> {
         self.sequence += 1;
         let slot = Slot { sequence: self.sequence, last_vote, record: record.clone() };
         let offset = self.sequence % SLOT_COUNT as u64 * SLOT_LENGTH as u64;
-        let result = self.file.write_all_at(&slot.encode(), offset);
-        result.and_then(|()| self.file.sync_data()).context("write", &self.path)
+        self.file.write_all_at(&slot.encode(), offset)?;
+        match self.unsynced_entry.take() {
+            Some(target) => run_in_parallel(|| sync_parent(&target), || self.file.sync_data()),
+            None => self.file.sync_data(),
+        }
     }
 }
 
@@ -171,24 +208,29 @@ impl Watermark {
     /// Like [`Self::store`]. Returns the slots of the new file, unless `latest_record` is `None`.
     pub fn replace_file(&self, path: &Path) -> Result<Option<WatermarkSlots>> {
         let target = resolve_symbolic_links(path);
+        let (file, temporary_path) = self.write_temporary_file(&target).context("create", path)?;
+        commit_file(&file, &temporary_path, &target).context("create", path)?;
+        Ok(self.latest_record.is_some().then(|| WatermarkSlots {
+            file,
+            path: path.into(),
+            sequence: 0,
+            unsynced_entry: None,
+        }))
+    }
+
+    /// Writes the content to a new file beside `target`, without a sync.
+    fn write_temporary_file(&self, target: &Path) -> io::Result<(File, PathBuf)> {
         let temporary_path = target.with_added_extension("tmp");
         let mut bytes = Vec::new();
         if let Some(record) = self.latest_record.clone() {
             bytes = Slot { sequence: 0, last_vote: self.last_vote, record }.encode();
             bytes.resize(SLOT_COUNT * SLOT_LENGTH, 0);
         }
-        let write_file = |mut file: File| {
-            let birth_time_ns = get_birth_time_ns(&file.metadata()?);
-            bytes.extend(encode_envelope(&(FORMAT_TAG, birth_time_ns, self)));
-            file.write_all(&bytes)?;
-            commit_file(&file, &temporary_path, &target).map(|()| file)
-        };
-        let file = File::create(&temporary_path).and_then(write_file).context("create", path)?;
-        Ok(self.latest_record.is_some().then(|| WatermarkSlots {
-            file,
-            path: path.into(),
-            sequence: 0,
-        }))
+        let mut file = File::create(&temporary_path)?;
+        let birth_time_ns = get_birth_time_ns(&file.metadata()?);
+        bytes.extend(encode_envelope(&(FORMAT_TAG, birth_time_ns, self)));
+        file.write_all(&bytes)?;
+        Ok((file, temporary_path))
     }
 
     /// Records `owner` beside the file at `path`, unless an owner is recorded there. Returns the path

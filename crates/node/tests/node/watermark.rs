@@ -17,10 +17,15 @@ use crate::scripted::{ScriptedNode, expect_event};
 
 /// Stores a vote of `round` as the protocol does.
 fn persist_vote(node: &ScriptedNode, chain: &Chain, round: u64) {
+    let record = create_record(chain, round);
+    node.output_action(Action::Persist { sequence: round, blocks: Vec::new(), record });
+}
+
+fn create_record(chain: &Chain, round: u64) -> SafetyRecord {
     let mut record = SafetyRecord::for_genesis(chain);
     let view = View { term: Term(0), round: Round(round) };
     record.last_vote = Some(record.locked_qc.create_vote_data(view, chain.start_block()));
-    node.output_action(Action::Persist { sequence: round, blocks: Vec::new(), record });
+    record
 }
 
 /// Runs the validator for one vote, and returns whether it started as rolled back.
@@ -145,6 +150,32 @@ fn watermark_holds_each_vote_before_it_leaves() {
         assert_eq!(read_voted_round(&config), Some(round));
     }
     node.running.stop_node();
+}
+
+/// A power loss before the next vote may undo the rename.
+#[test]
+fn renewal_stores_its_vote_in_both_files_and_later_votes_in_the_new_one() {
+    let (network, config) = create_validator();
+    let create_watermark = |round| Watermark {
+        latest_record: Some(create_record(&network.fixture.chain, round)),
+        ..Watermark::default()
+    };
+    let (path, old_path) = (config.get_watermark_path(), network.get_path("old-watermark"));
+    let read_rounds = || {
+        [&old_path, &path].map(|path| {
+            let (watermark, origin) = Watermark::load(path).unwrap();
+            assert_eq!(origin, WatermarkOrigin::Original);
+            watermark.get_latest_vote().unwrap().view.round.0
+        })
+    };
+    let mut slots = create_watermark(2).replace_file(&path).unwrap().unwrap();
+    fs::hard_link(&path, &old_path).unwrap();
+    slots.renew_file(&create_watermark(3)).unwrap();
+    assert_eq!(read_rounds(), [3, 3]);
+    for round in 4..7 {
+        slots.store_record(None, &create_record(&network.fixture.chain, round)).unwrap();
+        assert_eq!(read_rounds(), [3, round]);
+    }
 }
 
 #[test]
