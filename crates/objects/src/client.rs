@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 use std::{io, iter};
@@ -23,6 +24,9 @@ const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
 const MAX_CONCURRENT_READS: usize = 32;
 /// It is outside every prefix, so all archives on one store read the same id.
 const STORE_ID_NAME: &str = "hinterland-store-id";
+/// A server that fails this many reads of an object in a row, and answers other requests in between, has
+/// found the object corrupt.
+const MAX_READ_ATTEMPTS: usize = 3;
 const EIO: i32 = 5;
 
 type Result<T> = std::result::Result<T, RequestError>;
@@ -41,6 +45,7 @@ struct Shared {
     last_error: Mutex<Option<RequestError>>,
     /// Why this client may not modify the store.
     write_refusal: Mutex<Option<String>>,
+    read_count: AtomicU64,
 }
 
 impl Drop for Shared {
@@ -69,6 +74,7 @@ impl ObjectClient {
             is_closed: watch::Sender::new(false),
             last_error: Mutex::default(),
             write_refusal: Mutex::default(),
+            read_count: AtomicU64::new(0),
         })))
     }
 
@@ -87,6 +93,11 @@ impl ObjectClient {
     pub fn check_availability(&self) -> Result<()> {
         let error = lock(&self.0.last_error).clone();
         error.filter(|_| self.get_directory().is_none()).map_or(Ok(()), Err)
+    }
+
+    /// Returns the number of ranges that this client and its clones have requested.
+    pub fn get_read_count(&self) -> u64 {
+        self.0.read_count.load(Ordering::Relaxed)
     }
 
     /// Makes the running and all later requests fail.
@@ -109,18 +120,20 @@ impl ObjectClient {
         })
     }
 
-    /// Returns `None` if the object is absent, or ends before `range` does.
+    /// Returns `None` if the object is absent, ends before `range` does, or is one that the store cannot send.
     pub fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         Ok(self.read_ranges(&[(name.into(), range)])?.remove(0))
     }
 
     /// Does [`Self::read_range`] for all `requests`, several at a time.
     pub fn read_ranges(&self, requests: &[(String, Range<u64>)]) -> Result<Vec<Option<Bytes>>> {
+        self.0.read_count.fetch_add(requests.len() as u64, Ordering::Relaxed);
         let mut contents = Vec::with_capacity(requests.len());
         for requests in requests.chunks(8 * MAX_CONCURRENT_READS) {
             let length = requests.iter().map(|(_, range)| range.end - range.start).sum();
             let reads = Vec::from_iter(requests.iter().map(|(name, range)| {
-                fetch_range(self.get_store(), self.get_path(name), range.clone())
+                let is_bucket = self.get_directory().is_none();
+                fetch_range(self.get_store(), self.get_path(name), range.clone(), is_bucket)
             }));
             let reads = stream::iter(reads).buffered(MAX_CONCURRENT_READS).try_collect::<Vec<_>>();
             contents.extend(self.run_request("read", &requests[0].0, length, reads)?);
@@ -167,10 +180,14 @@ impl ObjectClient {
             if let Some(object) = ignore_loss(store.get(&path).await)? {
                 return object.bytes().await;
             }
-            let id = format!("{:032x}\n", rand::random::<u128>());
-            match store.put_opts(&path, id.into(), PutMode::Create.into()).await {
+            let id = Bytes::from(format!("{:032x}\n", rand::random::<u128>()));
+            match store.put_opts(&path, id.clone().into(), PutMode::Create.into()).await {
                 Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
-                Err(error) => return Err(error),
+                // Some servers lack conditional writes. Every check reads the id again.
+                Err(_) if ignore_loss(store.head(&path).await)?.is_none() => {
+                    store.put(&path, id.into()).await?;
+                }
+                Err(_) => {}
             }
             store.get(&path).await?.bytes().await
         })
@@ -224,17 +241,37 @@ async fn fetch_range(
     store: Arc<dyn ObjectStore>,
     path: ObjectPath,
     range: Range<u64>,
+    is_bucket: bool,
 ) -> object_store::Result<Option<Bytes>> {
     if range.is_empty() {
         return Ok(Some(Bytes::new()));
     }
-    match ignore_loss(store.get_range(&path, range.clone()).await) {
-        Ok(bytes) => Ok(bytes.filter(|bytes| bytes.len() as u64 == range.end - range.start)),
+    for _ in 0..MAX_READ_ATTEMPTS {
+        let error = match ignore_loss(store.get_range(&path, range.clone()).await) {
+            Ok(bytes) => {
+                return Ok(bytes.filter(|bytes| bytes.len() as u64 == range.end - range.start));
+            }
+            Err(error) => error,
+        };
         // Each backend has another error for a range beyond the end.
-        Err(error) => match store.head(&path).await {
-            Ok(object) if object.size < range.end => Ok(None),
-            _ => Err(error),
-        },
+        match store.head(&path).await {
+            Ok(object) if object.size < range.end => return Ok(None),
+            Ok(_) if is_bucket && !is_refusal(&error) && can_send_other_object(&*store).await => {}
+            _ => return Err(error),
+        }
+    }
+    Ok(None)
+}
+
+fn is_refusal(error: &object_store::Error) -> bool {
+    use object_store::Error::{PermissionDenied, Unauthenticated};
+    matches!(error, PermissionDenied { .. } | Unauthenticated { .. })
+}
+
+async fn can_send_other_object(store: &dyn ObjectStore) -> bool {
+    match store.get(&ObjectPath::from(STORE_ID_NAME)).await {
+        Ok(object) => object.bytes().await.is_ok(),
+        Err(error) => matches!(error, object_store::Error::NotFound { .. }),
     }
 }
 
