@@ -268,16 +268,44 @@ async fn queued_statements_outlast_the_read_timeout() {
     }
 }
 
-#[tokio::test]
-async fn reads_are_the_same_from_objects_and_damaged_objects() {
+async fn start_archive(data: &Path, store: &Path) -> (TestServer, ObjectClient) {
     let config = create_config(|limits| limits.max_cache_bytes = 0);
     let mut server = TestServer::start_on_fixture(Default::default(), config).await;
-    let [data, store, directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let (chain, node) = (server.fixture.chain.clone(), NodeId::new(Role::Archive, 0));
-    let client = ObjectClient::new(&Default::default(), store.path(), "a").unwrap();
-    let objects = Some(mount_objects(client, data.path(), &chain).unwrap().into());
-    server.store = Store::open_with_objects(data.path(), chain.id(), node, objects).unwrap().0;
+    let client = ObjectClient::new(&Default::default(), store, "a").unwrap();
+    let objects = Some(mount_objects(client.clone(), data, &chain).unwrap().into());
+    server.store = Store::open_with_objects(data, chain.id(), node, objects).unwrap().0;
     server.restore();
+    (server, client)
+}
+
+#[tokio::test]
+async fn feed_reads_the_pages_of_an_archived_block_with_few_requests() {
+    let [data, store, directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let (mut server, client) = start_archive(data.path(), store.path()).await;
+    let create_trade = |index| server.fixture.create_trade(&format!("trade-{index}"), 0, 1);
+    let trades = Vec::from_iter((0..1_000).map(create_trade));
+    // The second block replaces the first in the cache.
+    for trades in [&trades[1..], &trades[..1]] {
+        server.finalize_block(&[server.sign_batch("exchange", trades.to_vec())]);
+    }
+    let mut indexer = server.api.open_indexer(directory.path(), true).unwrap();
+    while indexer.index_next_block().unwrap() {
+        indexer.flush_index().unwrap();
+    }
+    while indexer.remove_oldest_part().unwrap() {}
+    let initial_count = client.get_read_count();
+    let mut page: FeedPage = server.get("/v1/feed/page?from_height=1", "utility-000").await.parse();
+    page.blocks.remove(0).proven_results.verify(&server.fixture.chain).unwrap();
+    // The block has 32 pages of leaves.
+    let read_count = client.get_read_count() - initial_count;
+    assert!((1..12).contains(&read_count), "read_count is {read_count}");
+}
+
+#[tokio::test]
+async fn reads_are_the_same_from_objects_and_damaged_objects() {
+    let [data, store, directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let (mut server, _) = start_archive(data.path(), store.path()).await;
     add_blocks(&mut server, "a");
     add_blocks(&mut server, "b");
     let expected = read_all(&server).await;

@@ -2,6 +2,7 @@
 //! directory, followed by the file of the part.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -24,6 +25,8 @@ const PART_DIRECTORY: &str = "members";
 const ROOT_DIRECTORY: &str = "member-manifests";
 /// Bounds what a reader fetches of the parts after the one that it needs, in compressed bytes.
 const MAX_READ_AHEAD_BYTES: u64 = 256 << 10;
+/// Values with fewer bytes between them share a request, which costs more time than those bytes.
+const MAX_SKIPPED_BYTES: u64 = 64 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct PartHead {
@@ -44,6 +47,31 @@ impl PartObject {
     pub fn read_value<V: BorshDeserialize>(&self, extent: Extent) -> Result<V> {
         self.client.check_availability()?;
         self.decode_value(self.client.read_range(&self.name, extent.get_range(self.base))?)
+    }
+
+    /// Does [`Self::read_value`] for `extents`, which ascend, with few requests and all at once.
+    pub fn read_values<V: BorshDeserialize>(&self, extents: &[Extent]) -> Result<Vec<V>> {
+        let ranges = Vec::from_iter(extents.iter().map(|extent| extent.get_range(self.base)));
+        let are_close = |first: &Range<u64>, second: &Range<u64>| {
+            (first.end..first.end + MAX_SKIPPED_BYTES).contains(&second.start)
+        };
+        let groups = Vec::from_iter(ranges.chunk_by(are_close));
+        let create_request =
+            |group: &&[Range<u64>]| (self.name.clone(), group[0].start..group[group.len() - 1].end);
+        self.client.check_availability()?;
+        let contents =
+            self.client.read_ranges(&Vec::from_iter(groups.iter().map(create_request)))?;
+        let mut values = Vec::with_capacity(extents.len());
+        for (group, content) in groups.into_iter().zip(contents) {
+            for range in group {
+                let [start, end] =
+                    [range.start, range.end].map(|end| (end - group[0].start) as usize);
+                values.push(
+                    self.decode_value(content.as_ref().map(|bytes| bytes.slice(start..end)))?,
+                );
+            }
+        }
+        Ok(values)
     }
 
     fn decode_value<V: BorshDeserialize>(&self, bytes: Option<Bytes>) -> Result<V> {

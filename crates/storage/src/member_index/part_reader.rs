@@ -1,12 +1,13 @@
 //! Reads what one part of the member index holds for one participant.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use borsh::BorshDeserialize;
 use hinterland_types::{
-    Directory, FinalityProof, Height, LeafResult, MemberResults, PagedTree, ParticipantSummary,
-    ProvenResults,
+    Directory, FinalityProof, Height, LeafPage, LeafResult, MemberResults, PagedTree,
+    ParticipantSummary, ProvenResults,
 };
 
 use super::archived::PartObject;
@@ -153,11 +154,16 @@ impl MemberPart {
                 let (tree, extents): (PagedTree, Vec<Extent>) =
                     object.read_value(block_extents[offset])?;
                 let height = proof.header().height;
-                let read_page = |index: usize| {
-                    object.read_value(
-                        *extents.get(index).ok_or(StorageError::CorruptBlock { height })?,
-                    )
-                };
+                let leaf_indexes = summary.iter().map(|&(leaf_index, _)| leaf_index);
+                let leaf_indexes =
+                    leaf_indexes.chain(results.iter().map(|result| result.leaf_index));
+                let indexes = BTreeSet::from_iter(leaf_indexes.map(PagedTree::get_page_index));
+                let extents =
+                    Vec::from_iter(indexes.iter().map_while(|&i| extents.get(i).copied()));
+                let pages = object.read_values::<LeafPage>(&extents)?;
+                let pages = BTreeMap::from_iter(indexes.into_iter().zip(pages));
+                let read_page =
+                    |index| pages.get(&index).cloned().ok_or(StorageError::CorruptBlock { height });
                 tree.prove_leaves(directory, summary, results, proof, read_page).map(Some)
             }
         }

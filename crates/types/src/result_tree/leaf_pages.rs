@@ -42,6 +42,11 @@ impl ResultTree {
 }
 
 impl PagedTree {
+    /// Returns the index of the page with the leaf at `leaf_index`.
+    pub fn get_page_index(leaf_index: u32) -> usize {
+        (leaf_index >> PAGE_DEPTH) as usize
+    }
+
     /// Proves `summary`, which has its leaf index, and `results`, as [`ResultTree`] does.
     /// `read_page` gets the index of a page. `directory` is that of the block or of a descendant.
     pub fn prove_leaves<E: From<ProofError>>(
