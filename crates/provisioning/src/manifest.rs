@@ -111,6 +111,7 @@ impl Manifest {
             producers: read_nodes(self.producers)?,
             validators: read_nodes(self.validators)?,
             archives: read_nodes(self.archives)?,
+            moved_nodes: Default::default(),
         };
         check_addresses(&genesis)?;
         Ok(Chain::new(genesis)?)

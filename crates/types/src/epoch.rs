@@ -164,7 +164,7 @@ impl Chain {
             let expected = self.epoch();
             return Err(NodeChangeError::WrongEpoch { epoch, expected });
         }
-        self.nodes().apply_change(self.genesis(), self.scheme(), change)
+        self.nodes().apply_change(self.genesis(), self.scheme(), self.epoch(), change)
     }
 
     /// Checks every rule for a `change` that is to become pending.

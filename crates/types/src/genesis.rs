@@ -1,12 +1,13 @@
 //! The genesis file: nodes, participants and parameters.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, ChainId, Hash, Name, NodeId, NodePublicKeys, Price, PublicKey, Quantity, Role,
+    Amount, ChainId, Epoch, Hash, Name, NodeId, NodePublicKeys, Price, PublicKey, Quantity, Role,
     Timestamp,
 };
 
@@ -35,6 +36,20 @@ pub struct Genesis {
     pub producers: Vec<GenesisNode>,
     pub validators: Vec<GenesisNode>,
     pub archives: Vec<GenesisNode>,
+    /// Moves nodes whose entry comes from a change of the nodes, while no chain runs. The chain id omits it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[borsh(skip)]
+    pub moved_nodes: BTreeMap<NodeId, NodeMove>,
+}
+
+/// Replaces the addresses that the changes of the nodes have set for one node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeMove {
+    /// The epoch of the chain at the time of the move. A change that starts a later epoch prevails.
+    pub epoch: Epoch,
+    pub address: String,
+    pub api_url: String,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]

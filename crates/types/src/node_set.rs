@@ -178,11 +178,12 @@ impl NodeSet {
         keys
     }
 
-    /// Returns the set after `change`, which must satisfy the rules for the nodes of `genesis`.
+    /// Returns the set after `change`, which ends `epoch` and must satisfy the rules for the nodes of `genesis`.
     pub(crate) fn apply_change(
         &self,
         genesis: &Genesis,
         scheme: &dyn SignatureScheme,
+        epoch: Epoch,
         change: &NodeChange,
     ) -> Result<Self, NodeChangeError> {
         check_change_structure(change)?;
@@ -192,6 +193,12 @@ impl NodeSet {
             next.0[node.role as usize].remove(offset);
         }
         for NodeUpdate { node, address, api_url, keys } in change.updates.iter().cloned() {
+            let (address, api_url) = match genesis.moved_nodes.get(&node) {
+                Some(moved) if epoch < moved.epoch => {
+                    (moved.address.clone(), moved.api_url.clone())
+                }
+                _ => (address, api_url),
+            };
             let entry = (node, GenesisNode { address, api_url, keys });
             match next.find_offset(node) {
                 Ok(offset) => next.0[node.role as usize][offset] = entry,

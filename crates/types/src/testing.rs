@@ -129,6 +129,7 @@ impl Fixture {
             producers,
             validators,
             archives,
+            moved_nodes: Default::default(),
         };
         let chain_id = genesis.compute_chain_id();
         let chain = Chain::from_validated(genesis, chain_id).expect("the fixture is valid");

@@ -50,3 +50,18 @@ fn change_cannot_give_a_node_the_keys_of_another() {
         assert_eq!(chain.check_retired_keys(&change).is_ok(), expected, "{node}");
     }
 }
+
+#[test]
+fn moved_node_keeps_its_new_address_until_a_later_change_sets_another() {
+    let (chain, node) = (Fixture::default().chain, NodeId::new(Role::Validator, 3));
+    let GenesisNode { address, api_url, keys } = chain.get_node(node).unwrap().clone();
+    let update = NodeUpdate { node, address: address.clone(), api_url: api_url.clone(), keys };
+    let change = NodeChange::new(Epoch(0), vec![], vec![update]);
+    for (epoch, expected) in [(Epoch(1), "moved:1"), (Epoch(0), &address)] {
+        let mut genesis = chain.genesis().clone();
+        let moved = NodeMove { epoch, address: "moved:1".into(), api_url: api_url.clone() };
+        genesis.moved_nodes.insert(node, moved);
+        let nodes = Chain::from_validated(genesis, chain.id()).unwrap().apply_node_change(&change);
+        assert_eq!(nodes.unwrap().get_role(Role::Validator)[3].1.address, expected);
+    }
+}
