@@ -166,3 +166,24 @@ fn node_that_was_lost_follows_no_restore_below_its_final_block() -> TestResult {
     cluster.heal_cluster();
     cluster.run_until_converged()
 }
+
+#[test]
+fn nodes_load_a_near_snapshot_if_the_newest_backup_lacks_their_next_block() -> TestResult {
+    let config = ClusterConfig { snapshot_threshold: Some(40), ..ClusterConfig::default() };
+    let mut cluster = start_cluster(config)?;
+    let (nodes, holder) = (list_hosts(&cluster), leader(0));
+    // The holder's first checkpoint is at height 40.
+    cluster.run_until_stored(Height(30))?;
+    let mut backups = back_up_network(&cluster, &nodes);
+    cluster.run_until_stored(Height(45))?;
+    cluster.corrupt_block(holder, Height(36));
+    backups.push((holder, cluster.back_up_disk(holder)));
+
+    restore_disks(&mut cluster, &backups);
+    let height = cluster.certify_restore(&[])?.start_block().height;
+    assert!(height >= Height(45));
+    start_in_order(&mut cluster, &nodes)?;
+    cluster.run_for(20 * SECOND)?;
+    assert!(nodes.iter().all(|&node| get_status(&cluster, node).finalized_height > height));
+    Ok(())
+}

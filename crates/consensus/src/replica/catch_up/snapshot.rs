@@ -42,11 +42,11 @@ pub struct SnapshotSync {
     install_count: u64,
     attempt: Option<Attempt>,
     refusal: Option<Refusal>,
-    /// The block that an archive needs next, once it has concluded that no node has it.
+    /// The block that the node needs next, once it has concluded that no node has it.
     lost_height: Option<Height>,
 }
 
-/// When an archive noticed that its peers refuse its next block.
+/// When the node noticed that its peers refuse its next block.
 struct Refusal {
     height: Height,
     start: Instant,
@@ -76,6 +76,10 @@ impl Attempt {
         Self { manifest: None, parts: vec![part], has_false_state: false, progress_at }
     }
 
+    fn is_verifying(&self) -> bool {
+        self.parts.iter().any(|part| part.verifying.is_some())
+    }
+
     /// Keeps the parts that are under way, and adds the new ones.
     fn set_next_chunks(&mut self, height: Height, chunk_ids: Vec<ChunkId>) {
         let create_part = |chunk_id| {
@@ -92,23 +96,29 @@ impl SnapshotSync {
         Self { threshold, install_count: 0, attempt: None, refusal: None, lost_height: None }
     }
 
-    /// Returns whether the node is an archive that has to skip the block at `height`: the other archives
-    /// and at least one further node have been connected and refused it for `write_refusal_timeout`.
+    /// Returns whether the node has to skip the block at `height`, because its peers have refused it for
+    /// `write_refusal_timeout`. For an archive, those must include the other archives and a further node.
     fn is_block_lost(
         &mut self,
         context: &Context,
         downloader: &Downloader,
         height: Height,
     ) -> bool {
-        if context.node.role != Role::Archive || self.lost_height == Some(height) {
+        let is_archive = context.node.role == Role::Archive;
+        if !is_archive && self.threshold.is_none() || self.lost_height == Some(height) {
             return self.lost_height == Some(height);
         }
         let (peers, now) = (context.connected_peers, context.now.monotonic);
         let mut archives = context.chain.iter_node_ids(Role::Archive);
         let round_count = downloader.count_block_refusals(height);
         let is_refused = round_count > 0
-            && archives.all(|archive| archive == context.node || peers.contains(&archive))
-            && peers.iter().any(|peer| peer.role != Role::Archive);
+            && match is_archive {
+                true => {
+                    archives.all(|archive| archive == context.node || peers.contains(&archive))
+                        && peers.iter().any(|peer| peer.role != Role::Archive)
+                }
+                false => !peers.is_empty(),
+            };
         self.refusal.take_if(|refusal| !is_refused || refusal.height != height);
         if !is_refused {
             return false;
@@ -118,8 +128,10 @@ impl SnapshotSync {
         let is_lost = now >= refusal.start + context.timing.write_refusal_timeout
             && round_count >= refusal.initial_round_count + MAX_FAILED_ROUNDS;
         if is_lost {
-            tracing::warn!(%height, "no peer has the next block, so the archive asks for a snapshot");
-            self.lost_height = Some(height);
+            tracing::warn!(%height, "no peer has the next block, so the node asks for a snapshot");
+            (self.lost_height, self.install_count) = (Some(height), 0);
+            // An attempt that waits for a snapshot at a greater distance starts again.
+            self.attempt.take_if(|attempt| attempt.manifest.is_none() && !attempt.is_verifying());
         }
         is_lost
     }
@@ -227,7 +239,7 @@ impl SnapshotSync {
     ) -> SnapshotState {
         let height = position.finalized.height;
         let is_lost = self.is_block_lost(context, downloader, height.next());
-        let Some(threshold) = self.threshold.or(is_lost.then_some(1)) else {
+        let Some(threshold) = is_lost.then_some(1).or(self.threshold) else {
             self.install_count = 0;
             if self.attempt.take().is_some() {
                 context.emit(Action::Import(ImportTask::Discard));
@@ -253,9 +265,8 @@ impl SnapshotSync {
         }
         let is_useful =
             attempt.manifest.map_or(lag >= threshold, |(block, _)| block.height > height);
-        let is_verifying = attempt.parts.iter().any(|part| part.verifying.is_some());
         match attempt.manifest {
-            _ if is_verifying => SnapshotState::Loading,
+            _ if attempt.is_verifying() => SnapshotState::Loading,
             _ if !is_useful => {
                 self.attempt = None;
                 context.emit(Action::Import(ImportTask::Discard));
