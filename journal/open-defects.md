@@ -80,7 +80,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | `six-cores` misses its p99 of 570 ms, because a block takes each node 10 ms of the shared cores. With less CPU time it collapses, with many changes of the term | [One machine](measurements/six-cores.md) |
 | `members-one-core` and a recovery from an empty disk have not run with 180 million retained identities. `fill_devnet --participants 2000` is meant for such a chain | No measurement |
 | Two files of 1,000,000 trades in opposite order once ended with `quota_exceeded` and `unknown`, on two cores that a compiler shared. The [lock of pacing](data-path/pacing-lock.md) was a suspect, and two runs on busy cores passed after its fix. The cause was not isolated | One of two runs of `2ce0b7b` |
-| `status` can pass while a copied bucket lacks packs older than the newest 256. If the operators book a trade under an old trade's identity with no later delivery, a resubmission of the old trade may be refused instead of getting its result | Reading by a tester (a model) |
+| If the operators book a trade under an old trade's identity with no later delivery, a resubmission of the old trade may be refused instead of getting its result | Reading by a tester (a model) |
 
 ## Members and storage
 

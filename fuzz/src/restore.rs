@@ -26,7 +26,7 @@ pub fn create_valid_plan() -> RestorePlan {
         RestoreReport { outline, ..report }
     };
     let reports = validators.into_iter().map(create_report).collect();
-    RestorePlan { next_epoch: NEXT_EPOCH, lost_nodes, reports }
+    RestorePlan { next_epoch: NEXT_EPOCH, lost_nodes, reports, undoes_release: false }
 }
 
 /// Panics if `chain` has an epoch that [`RESTORED_CHAIN`] lacks.

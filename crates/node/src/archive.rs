@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use hinterland_objects::ObjectClient;
 use hinterland_storage::{
-    ObjectHistory, check_log_formats, download_checkpoint, load_epochs, mount_objects,
-    store_epochs, sync_parent,
+    ObjectHistory, check_log_formats, load_epochs, store_epochs, sync_parent,
 };
 use hinterland_types::Chain;
 
@@ -18,10 +17,10 @@ pub(crate) const DEFAULT_STORE_NAME: &str = "objects";
 
 /// Returns `None` unless the node is an archive. It modifies nothing if the data directory is of another
 /// node, chain or release.
-pub(crate) fn open_objects(
+pub(crate) fn create_object_client(
     config: &NodeConfig,
     chain: &Arc<Chain>,
-) -> Result<Option<ObjectHistory>, NodeError> {
+) -> Result<Option<ObjectClient>, NodeError> {
     if !config.is_archive() {
         return Ok(None);
     }
@@ -34,8 +33,7 @@ pub(crate) fn open_objects(
         let result = result.and_then(|()| sync_parent(&path));
         result.map_err(|cause| NodeError::File { path: path.clone(), cause })?;
     }
-    let client = ObjectClient::new(&store, &path, &config.node.to_string())?;
-    Ok(Some(mount_objects(client, &config.data_directory, chain)?))
+    Ok(Some(ObjectClient::new(&store, &path, &config.node.to_string())?))
 }
 
 /// Stores the epoch proofs of `objects` if those reach a later epoch than `chain`. Returns whether they do.
@@ -55,15 +53,4 @@ pub(crate) fn import_epochs(
     let stored = load_epochs(&config.data_directory, &chain.to_genesis())?;
     store_epochs(&config.data_directory, &stored.import_epochs(&proofs).map_err(create_error)?)?;
     Ok(true)
-}
-
-/// Downloads a checkpoint if the data directory has none, or lags as far as a node that loads a snapshot.
-pub(crate) fn import_checkpoint(
-    config: &NodeConfig,
-    objects: &ObjectHistory,
-    chain: &Chain,
-) -> Result<(), NodeError> {
-    let max_lag = config.history.snapshot_threshold_blocks;
-    download_checkpoint(objects, &config.get_state_directory(), chain, max_lag)?;
-    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use hinterland_consensus::Fault;
@@ -167,6 +168,16 @@ impl NodeConfig {
     /// Returns whether the node has objects outside its data directory.
     pub(crate) fn has_external_objects(&self) -> bool {
         self.history.object_store.as_ref().is_some_and(|store| !store.is_default_location())
+    }
+
+    /// Returns whether the objects take space from the file system of the data directory.
+    pub fn has_objects_on_data_disk(&self) -> bool {
+        let find_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
+        let directory =
+            self.history.object_store.as_ref().and_then(|store| store.directory.as_deref());
+        let device = directory.and_then(find_device);
+        !self.has_external_objects()
+            || device.is_some() && device == find_device(&self.data_directory)
     }
 
     pub(crate) fn get_state_directory(&self) -> StateDirectory {

@@ -80,7 +80,8 @@ pub enum NodeError {
     UninstalledRestore { next_epoch: Epoch, start_height: Height },
     #[error(
         "data_directory has blocks after epoch {epoch}, but not the proof that ends it; copy the file \
-         `epochs` from the data directory of another node"
+         `epochs` from the data directory of another node, or if a restore has ended that epoch, run \
+         `hinterland restore install` with its certificate"
     )]
     LostEpochProof { epoch: Epoch },
     #[error(
@@ -88,6 +89,13 @@ pub enum NodeError {
          there; run the command as that user"
     )]
     ForeignDataDirectory { owner: u32 },
+    #[error("{path} has an epoch or a block that is not of this node's chain: {cause}")]
+    ForeignBlocks { path: PathBuf, cause: Box<ProofError> },
+    #[error(
+        "the block at height {height} in {path} is of another branch than this node's; give the node \
+         an empty data_directory first, or select another node"
+    )]
+    ForeignBranch { path: PathBuf, height: Height },
     #[error(transparent)]
     RestorePlan(#[from] Box<RestorePlanError>),
     #[error(transparent)]

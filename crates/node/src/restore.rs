@@ -6,18 +6,18 @@ use std::time::Duration;
 use hinterland_consensus::{Executor, RestoreError, RestoredExecutor, restore_executor};
 use hinterland_network::fetch_later_epochs;
 use hinterland_storage::{
-    CheckpointWriter, ObjectHistory, StorageError, Store, StoreContents, read_last_epoch,
-    rebuild_epoch_proof, set_aside_abandoned_blocks, store_epochs,
+    CheckpointWriter, ObjectHistory, StorageError, Store, StoreContents, download_checkpoint,
+    mount_objects, read_last_proof, rebuild_epoch_proof, set_aside_abandoned_blocks, store_epochs,
 };
 use hinterland_types::{Chain, Epoch, FinalityProof, NodeKeys, ProofError, SafetyRecord};
 use tokio::runtime::Handle;
 
-use crate::archive::{import_checkpoint, import_epochs, open_objects};
+use crate::archive::{create_object_client, import_epochs};
 use crate::epochs::AddressRotation;
 use crate::execution::StopSignal;
 use crate::history::DiskHistory;
 use crate::releases::check_data_release;
-use crate::stopped_node::remove_report_nonce;
+use crate::stopped_node::invalidate_report;
 use crate::watermark::{claim_watermark, find_unlogged_record};
 use crate::{NodeConfig, NodeError};
 
@@ -44,13 +44,14 @@ pub(crate) fn restore_ledger(
     stop: &StopSignal,
 ) -> Result<Option<Restored>, NodeError> {
     check_data_release(config)?;
-    let mut objects = open_objects(config, chain)?;
-    if let Some(objects) = &mut objects {
-        if import_epochs(config, objects, chain)? {
-            let reason = "its objects are of a later epoch".into();
-            return Err(NodeError::RestartRequired { reason });
-        }
-        objects.set_aside_abandoned_blocks(&config.data_directory, chain)?;
+    let client = create_object_client(config, chain)?;
+    let objects = client.map(|client| mount_objects(client, &config.data_directory, chain));
+    let objects = objects.transpose()?;
+    if let Some(objects) = &objects
+        && import_epochs(config, objects, chain)?
+    {
+        let reason = "its objects are of a later epoch".into();
+        return Err(NodeError::RestartRequired { reason });
     }
     // A certificate that is only fetched below abandons nothing: retired keys may have signed it.
     if chain.iter_restores().next().is_some() {
@@ -58,8 +59,13 @@ pub(crate) fn restore_ledger(
         state.inspect_checkpoints(chain)?;
         set_aside_abandoned_blocks(&config.data_directory, &state, chain, config.node)?;
     }
+    if let Some(objects) = &objects {
+        let (state, max_lag) =
+            (config.get_state_directory(), config.history.snapshot_threshold_blocks);
+        download_checkpoint(objects, &state, chain, max_lag, |_| Ok(true))?;
+    }
     let opened = OpenedStore::open(config, chain, objects)?;
-    remove_report_nonce(config)?;
+    invalidate_report(config)?;
     let Some(chain) = recover_epochs(chain, &opened, runtime, stop)? else { return Ok(None) };
     let is_stopping = || stop.wait_timeout(Duration::ZERO);
     let Some(restored) = opened.load_ledger(config, chain, keys, is_stopping)? else {
@@ -75,6 +81,8 @@ pub(crate) struct OpenedStore {
     contents: StoreContents,
     /// The latest epoch of a final block or a checkpoint.
     pub block_epoch: Epoch,
+    /// Of the last intact final block.
+    pub last_proof: Option<FinalityProof>,
 }
 
 impl OpenedStore {
@@ -84,7 +92,6 @@ impl OpenedStore {
         objects: Option<ObjectHistory>,
     ) -> Result<Self, NodeError> {
         claim_watermark(config)?;
-        objects.iter().try_for_each(|objects| import_checkpoint(config, objects, chain))?;
         let checkpoint_epoch = config.get_state_directory().inspect_checkpoints(chain)?;
         let (mut store, mut contents) = Store::open_with_objects(
             &config.data_directory,
@@ -99,8 +106,10 @@ impl OpenedStore {
         }
         store.create_reader().compare_with_objects()?;
         store.set_segment_length(config.history.segment_bytes);
-        let block_epoch = checkpoint_epoch.max(read_last_epoch(&store.create_reader())?);
-        Ok(Self { store, contents, block_epoch })
+        let last_proof = read_last_proof(&store.create_reader())?;
+        let block_epoch =
+            last_proof.iter().map(FinalityProof::get_epoch).fold(checkpoint_epoch, Ord::max);
+        Ok(Self { store, contents, block_epoch, last_proof })
     }
 
     /// Returns `chain` in its next epoch, if the log has the block that changes the nodes.

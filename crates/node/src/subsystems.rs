@@ -261,11 +261,13 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         let [first, second, third] = [(); 3].map(|()| ObjectThread {
             client: objects.get_client().clone(),
             epochs: registry.clone(),
-            shares_disk: !config.has_external_objects(),
+            shares_disk: config.has_objects_on_data_disk(),
             health: handle.health.clone(),
             inbox: self.inbox.clone(),
             stop: self.create_stop_signal(),
         });
+        let block_interval = registry.get_chain().parameters().block_interval();
+        handle.health.lock_objects().log = Some((log.clone(), block_interval));
         self.stop_guards.push(Box::new(RequestGuard(objects.get_client().clone())));
         let blocks =
             BlockUploader::new(objects.clone(), log.clone(), config.data_directory.clone());

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use hinterland_types::{Chain, Epoch, EpochProof, Height};
+use hinterland_types::{Chain, Epoch, EpochProof, FinalityProof, Height};
 
 use crate::StoreReader;
 use crate::envelope::{encode_envelope, read_envelope};
@@ -49,12 +49,11 @@ pub fn rebuild_epoch_proof(log: &StoreReader, epoch: Epoch) -> Result<Option<Epo
     Ok(finalized.and_then(|last| EpochProof::for_block(&last.block, &last.proof.certificate)))
 }
 
-/// Returns the epoch of the last intact final block of `log`.
-pub fn read_last_epoch(log: &StoreReader) -> Result<Epoch> {
-    for height in (1..=log.get_greatest_height().0).rev() {
-        if let Some(proof) = ignore_corruption(log.read_proof(Height(height)))? {
-            return Ok(proof.get_epoch());
-        }
-    }
-    Ok(Epoch(0))
+/// Returns the proof of the last intact final block of `log`.
+pub fn read_last_proof(log: &StoreReader) -> Result<Option<FinalityProof>> {
+    let heights = (1..=log.get_greatest_height().0).rev().map(Height);
+    heights
+        .map(|height| ignore_corruption(log.read_proof(height)))
+        .find_map(Result::transpose)
+        .transpose()
 }

@@ -14,6 +14,7 @@ mod log;
 mod member_index;
 mod parallel;
 mod priority;
+mod report_record;
 mod state;
 mod table;
 mod watermark;
@@ -21,9 +22,9 @@ mod watermark;
 pub use abandoned::set_aside_abandoned_blocks;
 pub use archive::{
     BlockUploader, CheckpointUploader, ManifestState, ObjectHistory, ObjectScrubber,
-    download_checkpoint, mount_objects,
+    download_checkpoint, inspect_objects, mount_objects,
 };
-pub use epochs::{load_epochs, read_last_epoch, rebuild_epoch_proof, store_epochs};
+pub use epochs::{load_epochs, read_last_proof, rebuild_epoch_proof, store_epochs};
 pub use error::{StorageError, ignore_corruption};
 pub use files::{commit_file, sync_parent};
 pub use identities::IdentityRecord;
@@ -34,5 +35,6 @@ pub use log::{
 };
 pub use member_index::{MemberIndex, MemberPart};
 pub use priority::lower_thread_priority;
+pub use report_record::ReportRecord;
 pub use state::{CheckpointWriter, RestoredState, SnapshotReader, SnapshotWriter, StateDirectory};
 pub use watermark::{VoteMark, Watermark, WatermarkMarker, WatermarkOrigin, WatermarkSlots};

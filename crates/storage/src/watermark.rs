@@ -224,7 +224,7 @@ impl Watermark {
     }
 }
 
-fn get_birth_time_ns(metadata: &Metadata) -> Option<u128> {
+pub(crate) fn get_birth_time_ns(metadata: &Metadata) -> Option<u128> {
     Some(metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos())
 }
 

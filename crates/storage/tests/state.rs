@@ -537,7 +537,7 @@ fn empty_directory_starts_from_the_latest_intact_checkpoint_of_the_objects() {
         let directory = create_directory();
         let (store, objects) = open_archive(&directory);
         let state = StateDirectory { path: directory.path().join("state"), ..node.state.clone() };
-        download_checkpoint(&objects, &state, &FIXTURE.chain, 0).unwrap();
+        download_checkpoint(&objects, &state, &FIXTURE.chain, 0, |_| Ok(true)).unwrap();
         let restored = state.restore_ledger(&FIXTURE.chain, &store.create_reader()).unwrap();
         let view = restored.ledger.get_view();
         assert_eq!(view.block().height, Height(expected_height));

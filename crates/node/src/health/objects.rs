@@ -3,8 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use hinterland_storage::StoreReader;
+
 /// Without a check of the manifest for this long, the archive makes no statement and reports a problem.
 const CHECK_LIFETIME: Duration = Duration::from_secs(8);
+/// Twice the interval of the uploads. A store that lacks older blocks is no copy of the history yet.
+const MAX_UPLOAD_LAG: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ObjectTask {
@@ -20,6 +24,8 @@ pub(crate) struct ObjectHealth {
     last_check: Option<(u64, Instant)>,
     /// The error of each task's latest step.
     errors: BTreeMap<ObjectTask, String>,
+    /// The archive's log, and the interval of its blocks.
+    pub log: Option<(StoreReader, Duration)>,
     pub is_first_pass_complete: bool,
     pub damaged_block_count: u64,
 }
@@ -61,6 +67,14 @@ impl ObjectHealth {
         let delay = age.filter(|&age| age >= CHECK_LIFETIME);
         let delay =
             delay.map(|age| format!("it has confirmed no manifest for {} s", age.as_secs()));
-        self.errors.values().next().cloned().or(delay)
+        self.errors.values().next().cloned().or(delay).or_else(|| self.describe_upload_lag())
+    }
+
+    fn describe_upload_lag(&self) -> Option<String> {
+        let (log, block_interval) = self.log.as_ref()?;
+        let lag = log.measure_upload_lag();
+        (block_interval.mul_f64(lag as f64) > MAX_UPLOAD_LAG).then(|| {
+            format!("the uploads are {lag} blocks behind, so it lacks part of the history")
+        })
     }
 }

@@ -1,6 +1,8 @@
 use std::fs;
 
-use hinterland_node::{ApiTlsConfig, Fault, NodeConfig, NodeError, init_node, run_node};
+use hinterland_node::{
+    ApiTlsConfig, Fault, NodeConfig, NodeError, ObjectStoreConfig, init_node, run_node,
+};
 use hinterland_storage::Store;
 use hinterland_types::{ChainId, NodeId, Role, SafetyRecord};
 
@@ -166,4 +168,17 @@ fn history_may_list_archives_of_a_later_epoch_but_no_other_role() {
     assert!(matches!(result, Err(NodeError::UnknownArchive { .. })), "{result:?}");
     config.history.archives = vec![NodeId::new(Role::Archive, 7), NodeId::new(Role::Archive, 8)];
     init_node(&config).unwrap();
+}
+
+#[test]
+fn objects_in_a_configured_directory_share_the_reserve_of_their_file_system() {
+    let network = TestNetwork::new();
+    let mut config = network.create_config(PRODUCER);
+    fs::create_dir_all(&config.data_directory).unwrap();
+    assert!(config.has_objects_on_data_disk());
+    for (directory, expected) in [(network.get_path(""), true), ("/proc".into(), false)] {
+        let store = ObjectStoreConfig { directory: Some(directory), ..Default::default() };
+        config.history.object_store = Some(store);
+        assert_eq!(config.has_objects_on_data_disk(), expected);
+    }
 }

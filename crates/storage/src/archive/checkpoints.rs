@@ -179,13 +179,14 @@ impl CheckpointUploader {
     }
 }
 
-/// Copies the latest intact checkpoint of the objects to a new generation of `state`, if `state` has
-/// no checkpoint within `max_lag` blocks of it. Returns its height.
+/// Copies the latest intact checkpoint of the objects whose height `is_usable` accepts to a new generation of
+/// `state`, if `state` has no checkpoint within `max_lag` blocks of it. Returns its height.
 pub fn download_checkpoint(
     history: &ObjectHistory,
     state: &StateDirectory,
     chain: &Chain,
     max_lag: u64,
+    is_usable: impl Fn(Height) -> Result<bool>,
 ) -> Result<Option<Height>> {
     let _directory_lock = files::lock_directory(&state.path)?;
     let own_files = state.find_checkpoint_files(Height(0))?;
@@ -199,7 +200,7 @@ pub fn download_checkpoint(
         let Some(stored) = root.read_value::<StoredCheckpoint>(client)? else { continue };
         let height = stored.block.height;
         let is_on_chain = chain.check_block(stored.epoch, stored.block).is_ok();
-        if !heights.contains(&height.0) || !is_on_chain {
+        if !heights.contains(&height.0) || !is_on_chain || !is_usable(height)? {
             continue;
         }
         tracing::info!(%height, "downloading a checkpoint from the object store");

@@ -6,12 +6,13 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_objects::ObjectClient;
-use hinterland_types::{BlockRef, ChainId, Epoch};
+use hinterland_types::{BlockRef, Chain, ChainId, Epoch, encode};
 use rangemap::RangeSet;
 
-use super::objects::ContentId;
+use super::objects::{ContentId, Objects};
 use super::root::RootId;
 use super::tree::HeightTree;
+use crate::abandoned::is_abandoned;
 use crate::envelope::{encode_envelope, read_envelope};
 use crate::error::Result;
 use crate::files;
@@ -59,6 +60,29 @@ impl Manifest {
         if self.last_block.is_none_or(|(_, block)| block.height < copy_block.height) {
             self.last_block = copy.last_block;
         }
+    }
+
+    pub fn has_abandoned_block(&self, chain: &Chain) -> bool {
+        self.last_block.is_some_and(|(epoch, block)| is_abandoned(chain, epoch, block))
+    }
+
+    /// Returns whether no block is of the epoch of the latest restore, or of a later one.
+    pub fn precedes_restore(&self, chain: &Chain) -> bool {
+        self.last_block.map_or(Epoch(0), |(epoch, _)| epoch) < chain.get_restore_epoch()
+    }
+
+    /// Names the epoch proofs of `chain`, and writes those that it did not name.
+    pub fn upload_epoch_proofs(&mut self, objects: &Objects, chain: &Chain) -> Result<()> {
+        let proofs = chain.list_epoch_proofs(chain.epoch());
+        let is_stored = |index: usize| {
+            self.epoch_proofs.get(index) == Some(&ContentId::compute(&encode(&proofs[index])))
+        };
+        let stored_count = (0..proofs.len()).rfind(|&index| is_stored(index)).map_or(0, |i| i + 1);
+        self.epoch_proofs.truncate(stored_count);
+        for proof in &proofs[stored_count..] {
+            self.epoch_proofs.push(objects.write_page(proof)?);
+        }
+        Ok(())
     }
 
     /// Keeps the manifest where no archive reads or deletes it.

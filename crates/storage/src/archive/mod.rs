@@ -8,11 +8,15 @@
 //! | `pack` | The object with consecutive final blocks |
 //! | `manifest` | What the objects hold |
 //! | `mount` | Selects the manifest with which a process starts |
+//! | `listing` | Compares the packs that the store lists with the manifest |
+//! | `adoption` | Finds the packs that the manifest does not name |
 //! | `uploader` | Copies the log to packs |
 //! | `scrubber` | Reads the packs back |
 //! | `checkpoints` | Copies checkpoints to the store and back |
 
+mod adoption;
 mod checkpoints;
+mod listing;
 mod manifest;
 mod mount;
 pub(crate) mod objects;
@@ -26,13 +30,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use hinterland_objects::{Bytes, ObjectClient, RequestError};
-use hinterland_types::Height;
+use hinterland_types::{Chain, Height};
 use parking_lot::RwLock;
 use rangemap::RangeSet;
 
 pub use self::checkpoints::{CheckpointUploader, download_checkpoint};
 use self::manifest::Manifest;
-pub use self::mount::mount_objects;
+pub use self::mount::{inspect_objects, mount_objects};
 use self::objects::{Objects, Source};
 pub(crate) use self::pack::EncodedBlock;
 use self::pack::Pack;
@@ -51,11 +55,24 @@ pub struct ObjectHistory {
     initial_manifest: Manifest,
     /// Why the start has used the node's own copy of the manifest, if it has.
     start_error: Option<RequestError>,
+    /// The epochs, of the node and of the store, under which the start has selected the blocks.
+    chain: Chain,
+    /// The manifest from which the start has removed abandoned blocks, if it has.
+    abandoned_manifest: Option<Manifest>,
 }
 
 impl ObjectHistory {
     pub fn get_client(&self) -> &ObjectClient {
         &self.objects.client
+    }
+
+    pub fn get_chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// Reads the block at `height`, and returns whether it is intact.
+    pub fn verify_block(&self, height: Height) -> Result<bool> {
+        Ok(self.read_block(height)?.is_some())
     }
 
     /// Returns the heights whose object is known to be absent or corrupt.

@@ -4,14 +4,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use hinterland_objects::ObjectClient;
-use hinterland_types::{Chain, EpochProof, FinalityProof, Height};
+use hinterland_types::{Chain, Epoch, EpochProof, FinalityProof, Height, encode};
 
 use super::ObjectHistory;
 use super::manifest::{MANIFEST_DIRECTORY, Manifest};
-use super::objects::{Objects, Source};
+use super::objects::{ContentId, Objects, Source};
 use super::pack::has_first_packs;
 use super::root::RootId;
-use crate::abandoned::{find_kept_block, is_abandoned};
+use crate::abandoned::find_kept_block;
 use crate::error::{Result, StorageError};
 use crate::files;
 
@@ -19,8 +19,9 @@ use crate::files;
 /// writer is still sending.
 const START_SEQUENCE_STEP: u64 = 1 << 20;
 
-/// Opens the objects of `client`. If the store does not answer, it uses the copy of the manifest in
-/// `data_directory`, and fails only without one.
+/// Opens the objects of `client`, without the blocks that the restores of `chain` have abandoned. If the
+/// store does not answer, it uses the copy of the manifest in `data_directory`, and fails only without a
+/// usable one.
 pub fn mount_objects(
     client: ObjectClient,
     data_directory: &Path,
@@ -28,100 +29,172 @@ pub fn mount_objects(
 ) -> Result<ObjectHistory> {
     let _directory_lock = files::lock_directory(data_directory)?;
     let copy = Manifest::read_copy(data_directory)?;
-    let stored = select_manifest(&client, chain, copy.as_ref()).and_then(|manifest| {
-        manifest.write_object_and_copy(&client, data_directory).map(|()| manifest)
-    });
-    let (manifest, start_error) = match (stored, copy) {
+    let stored = select_blocks(client.clone(), chain, copy.as_ref(), None);
+    let stored = stored.and_then(|history| history.take_over_store(data_directory));
+    let copy = copy.filter(|copy| !copy.has_abandoned_block(chain));
+    match (stored, copy) {
         (Err(StorageError::ObjectStore(error)), Some(copy)) => {
             tracing::warn!(%error, "starting without the object store");
-            (copy, Some(error))
+            let history = ObjectHistory::new(Objects::new(client), copy, chain.clone());
+            Ok(ObjectHistory { start_error: Some(error), ..history })
         }
-        (stored, _) => (stored?, None),
-    };
-    let (objects, initial_manifest) = (Objects::new(client), manifest.clone());
-    let (manifest, finding_count) = (manifest.into(), Default::default());
-    Ok(ObjectHistory { objects, manifest, finding_count, initial_manifest, start_error })
+        (stored, _) => stored,
+    }
 }
 
-fn select_manifest(
-    client: &ObjectClient,
+/// Opens the objects of `client` with every block that a restore could keep, and writes nothing. A
+/// restore of `chain` abandons blocks only if the objects have a block of its epoch, or if that is at most
+/// `logged_epoch`, because a newer backup replaces a restore that has not run.
+pub fn inspect_objects(
+    client: ObjectClient,
+    data_directory: &Path,
+    chain: &Chain,
+    logged_epoch: Epoch,
+) -> Result<ObjectHistory> {
+    client.refuse_writes("the objects are open for reading".into());
+    let copy = Manifest::read_copy(data_directory)?;
+    select_blocks(client, chain, copy.as_ref(), Some(logged_epoch))
+}
+
+/// `logged_epoch` is set for [`inspect_objects`].
+fn select_blocks(
+    client: ObjectClient,
     chain: &Chain,
     copy: Option<&Manifest>,
-) -> Result<Manifest> {
-    let roots = RootId::list(client, MANIFEST_DIRECTORY)?;
-    let stored = read_stored_manifest(client, &roots)?;
+    logged_epoch: Option<Epoch>,
+) -> Result<ObjectHistory> {
+    let roots = RootId::list(&client, MANIFEST_DIRECTORY)?;
+    let manifests = roots.iter().filter_map(|root| root.read_value(&client).transpose());
+    let manifests: Vec<Manifest> = manifests.collect::<Result<_>>()?;
     let location = client.describe_location();
-    let mut chain_ids = stored.iter().chain(copy).map(|manifest| manifest.chain_id);
+    let mut chain_ids = manifests.iter().chain(copy).map(|manifest| manifest.chain_id);
     if let Some(actual) = chain_ids.find(|&chain_id| chain_id != chain.id()) {
-        return Err(StorageError::WrongChain {
-            path: location.into(),
-            actual,
-            expected: chain.id(),
-        });
+        let (path, expected) = (location.into(), chain.id());
+        return Err(StorageError::WrongChain { path, actual, expected });
     }
-    // A copy of a running archive's objects may have packs and no manifest.
-    let has_objects = || Ok::<_, StorageError>(!roots.is_empty() || has_first_packs(client)?);
-    if stored.is_none() && copy.is_none_or(|copy| copy.last_block.is_none()) && has_objects()? {
-        return Err(StorageError::NoIntactManifest { location });
-    }
-    let mut manifest = stored.unwrap_or_else(|| Manifest::new(chain.id()));
-    if let Some(copy) = copy.filter(|copy| copy.sequence > manifest.sequence) {
-        tracing::warn!(
-            location,
-            "the object store lacks the latest manifest; checking its objects"
-        );
-        manifest.add_unconfirmed_packs(copy);
-    }
+    let objects = Objects::new(client);
+    let known_chain = manifests.iter().try_fold(chain.clone(), |chain, manifest| {
+        let proofs = read_epoch_proofs(&objects, manifest, &chain)?;
+        Ok::<_, StorageError>(chain.import_epochs(&proofs).unwrap_or(chain))
+    })?;
+    let block_epochs = manifests.iter().filter_map(|manifest| Some(manifest.last_block?.0));
+    let block_epoch = logged_epoch.map(|epoch| block_epochs.fold(epoch, Ord::max));
+    let chain = block_epoch.and_then(|epoch| known_chain.find_epoch(epoch));
+    let chain = chain.unwrap_or_else(|| known_chain.clone());
+
+    let mut manifest = select_manifest(&chain, &manifests, copy);
     let last_sequence = roots.last().map_or(0, |root| root.sequence);
     manifest.sequence = manifest.sequence.max(last_sequence).saturating_add(START_SEQUENCE_STEP);
-    Ok(manifest)
-}
-
-/// Returns the latest intact manifest with a block, or else one without. An archive that has started
-/// before its objects were copied to the store has written an empty one.
-fn read_stored_manifest(client: &ObjectClient, roots: &[RootId]) -> Result<Option<Manifest>> {
-    let mut empty = None;
-    for root in roots.iter().rev() {
-        match root.read_value::<Manifest>(client)? {
-            Some(manifest) if manifest.last_block.is_some() => return Ok(Some(manifest)),
-            manifest => empty = empty.or(manifest),
+    // A running archive does this in the background, but a restored chain may need the blocks to resume.
+    let reads_gaps = logged_epoch.is_some() || manifest.precedes_restore(&chain);
+    let mut history = ObjectHistory::new(objects, manifest, chain);
+    if reads_gaps {
+        history.recheck_listed_packs()?;
+        let mut start = Some(0);
+        while let Some(height) = start {
+            start = history.check_pack_names(height)?;
         }
     }
-    Ok(empty)
+    history.adopt_later_packs(&known_chain)?;
+    if reads_gaps {
+        history.adopt_earlier_packs()?;
+    }
+    if manifests.is_empty()
+        && history.get_last_height() == Height(0)
+        && (!roots.is_empty() || has_first_packs(history.get_client())?)
+    {
+        return Err(StorageError::NoIntactManifest { location });
+    }
+    Ok(history)
+}
+
+/// Returns the manifest with the last block of `chain`, and of several the latest. The sequence alone says
+/// nothing, because an archive may have started on an older copy of the store before the rest was copied.
+fn select_manifest(chain: &Chain, manifests: &[Manifest], copy: Option<&Manifest>) -> Manifest {
+    let get_rank = |manifest: &&Manifest| {
+        let last_block = manifest.last_block.map(|(epoch, block)| (epoch, block.height));
+        let is_kept = !manifest.has_abandoned_block(chain);
+        (last_block.map(|block| is_kept.then_some(block)), manifest.sequence)
+    };
+    let selected = manifests.iter().max_by_key(get_rank).cloned();
+    let mut selected = selected.unwrap_or_else(|| Manifest::new(chain.id()));
+    if let Some(copy) = copy.filter(|copy| copy.sequence > selected.sequence)
+        && !manifests
+            .iter()
+            .any(|other| other.last_block.is_some() && other.sequence >= copy.sequence)
+    {
+        tracing::warn!("the object store lacks the latest manifest; checking its objects");
+        selected.add_unconfirmed_packs(copy);
+    }
+    selected
+}
+
+/// Returns the epoch proofs of `manifest` up to the first damaged one. It reads none that `chain` has.
+fn read_epoch_proofs(
+    objects: &Objects,
+    manifest: &Manifest,
+    chain: &Chain,
+) -> Result<Vec<Arc<EpochProof>>> {
+    let mut known_proofs = chain.list_epoch_proofs(chain.epoch()).into_iter();
+    let read_proof = |&id| {
+        let known = known_proofs.next().filter(|proof| ContentId::compute(&encode(proof)) == id);
+        known.map(Ok).or_else(|| objects.read_page(id, Source::Cache).transpose())
+    };
+    manifest.epoch_proofs.iter().map_while(read_proof).collect()
 }
 
 impl ObjectHistory {
-    /// Fails if the store did not answer at the start, so that it may hold later blocks.
-    pub fn check_synchronization(&self) -> Result<()> {
-        self.start_error.clone().map_or(Ok(()), |error| Err(error.into()))
+    fn new(objects: Objects, manifest: Manifest, chain: Chain) -> Self {
+        let (finding_count, start_error, abandoned_manifest) = Default::default();
+        let (initial_manifest, manifest) = (manifest.clone(), manifest.into());
+        Self {
+            objects,
+            manifest,
+            finding_count,
+            initial_manifest,
+            start_error,
+            chain,
+            abandoned_manifest,
+        }
+    }
+
+    /// Writes the selected manifest, which makes this process the writer of the objects.
+    fn take_over_store(mut self, data_directory: &Path) -> Result<Self> {
+        let manifest = self.manifest.get_mut();
+        if let Some(abandoned) = self.abandoned_manifest.take() {
+            abandoned.set_aside(&self.objects.client)?;
+        }
+        if manifest.precedes_restore(&self.chain) {
+            // A start without the certificate would otherwise take the abandoned packs again.
+            manifest.upload_epoch_proofs(&self.objects, &self.chain)?;
+        }
+        manifest.packs.write_full_pages(&self.objects)?;
+        manifest.write_object_and_copy(&self.objects.client, data_directory)?;
+        self.initial_manifest = manifest.clone();
+        Ok(self)
     }
 
     /// Returns the epoch proofs up to the first damaged one, or none if `chain` has reached the epoch of the
     /// last block.
     pub fn read_unknown_epochs(&self, chain: &Chain) -> Result<Vec<Arc<EpochProof>>> {
-        let Manifest { last_block, epoch_proofs, .. } = self.manifest.read().clone();
-        if last_block.is_none_or(|(epoch, _)| epoch <= chain.epoch()) {
-            return Ok(Vec::new());
+        let manifest = self.manifest.read().clone();
+        match manifest.last_block {
+            Some((epoch, _)) if epoch > self.chain.epoch() => {
+                read_epoch_proofs(&self.objects, &manifest, chain)
+            }
+            Some((epoch, _)) if epoch > chain.epoch() => {
+                Ok(self.chain.list_epoch_proofs(self.chain.epoch()))
+            }
+            _ => Ok(Vec::new()),
         }
-        let read_proof = |&id| self.objects.read_page(id, Source::Store).transpose();
-        epoch_proofs.iter().map_while(read_proof).collect()
     }
 
-    /// Removes the blocks that the restores of `chain` have abandoned from the manifest. Their objects
-    /// remain, and so does the previous manifest, under `abandoned/`.
-    pub fn set_aside_abandoned_blocks(
-        &mut self,
-        data_directory: &Path,
-        chain: &Chain,
-    ) -> Result<()> {
-        let last_block = self.manifest.get_mut().last_block;
-        if !last_block.is_some_and(|(epoch, block)| is_abandoned(chain, epoch, block)) {
+    /// Removes the blocks that the restores of `self.chain` have abandoned from the manifest in memory.
+    /// Their objects remain. A kept block that is damaged now is found again by its pack's name.
+    pub(super) fn remove_abandoned_blocks(&mut self) -> Result<()> {
+        if !self.manifest.get_mut().has_abandoned_block(&self.chain) {
             return Ok(());
         }
-        let _directory_lock = files::lock_directory(data_directory)?;
-        let client = self.get_client().clone();
-        // An outdated copy of the manifest must not replace the store's.
-        self.check_synchronization()?;
         let read_next_proof = |base: Height| loop {
             let later = base.next().0..u64::MAX;
             let heights = self.get_heights();
@@ -130,16 +203,14 @@ impl ObjectHistory {
                 return Ok(borsh::from_slice::<FinalityProof>(&bytes).ok());
             }
         };
-        let kept = find_kept_block(chain, self.get_last_height(), read_next_proof)?;
+        let kept = find_kept_block(&self.chain, self.get_last_height(), read_next_proof)?;
         let kept_height = kept.header.as_ref().map_or(Height(0), |header| header.height);
         tracing::warn!(%kept_height, "setting aside the objects that a restore has abandoned");
         let manifest = self.manifest.get_mut();
-        manifest.set_aside(&client)?;
+        self.abandoned_manifest.get_or_insert_with(|| manifest.clone());
         manifest.packs.remove_heights(kept_height.next().0..u64::MAX);
         manifest.damaged.remove(kept_height.next().0..u64::MAX);
         manifest.last_block = kept.header.map(|header| (header.epoch, header.to_ref()));
-        manifest.sequence += 1;
-        self.initial_manifest = manifest.clone();
-        manifest.write_object_and_copy(&client, data_directory)
+        Ok(())
     }
 }

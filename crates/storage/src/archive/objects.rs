@@ -1,5 +1,6 @@
 //! Reads that are verified against a hash, and their cache.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -135,11 +136,30 @@ impl Objects {
                 break;
             }
         }
-        if let (Some(bytes), Some(name), Source::Store) = (&intact, damaged_name, source) {
+        if let (Some(bytes), Some(name), Source::Store) = (&intact, damaged_name, source)
+            && self.client.check_writes("write", &name).is_ok()
+        {
             tracing::warn!(name, "replacing an absent or corrupt object with its copy");
             self.client.put_object(&name, bytes.clone())?;
         }
         Ok(intact.and_then(|bytes| borsh::from_slice(&bytes).ok()))
+    }
+
+    /// Returns each intact page of the store that decodes as `T`, once.
+    pub fn read_all_pages<T: BorshDeserialize>(&self) -> Result<Vec<T>> {
+        let locate_page = |(name, length): (String, u64)| {
+            let hash = name.split_once('/')?.1.parse().ok()?;
+            Some((format!("pages/{name}"), 0, ContentId { hash, length: length.try_into().ok()? }))
+        };
+        let pages = self.client.list_objects("pages")?.into_iter().filter_map(locate_page);
+        let (mut values, mut known_pages) = (Vec::new(), BTreeSet::new());
+        for requests in Vec::from_iter(pages).chunks(1_000) {
+            for bytes in self.read_contents(requests, Source::Store)?.into_iter().flatten() {
+                let value = borsh::from_slice(&bytes).ok();
+                values.extend(value.filter(|_| known_pages.insert(Hash::of_bytes(&bytes))));
+            }
+        }
+        Ok(values)
     }
 }
 

@@ -5,19 +5,21 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_objects::{Bytes, ObjectClient};
-use hinterland_types::{Height, append_encoding, encode};
+use hinterland_types::{FinalityProof, Height, append_encoding, encode};
+use rangemap::RangeSet;
 
 use super::intersect_ranges;
+use super::listing::ListedPack;
 use super::objects::{ContentId, Objects, Source};
 use super::tree::{Leaf, format_group_name};
 use crate::error::Result;
 
-const DIRECTORY: &str = "blocks";
+pub const PACK_DIRECTORY: &str = "blocks";
 /// A chunk ends with the block that brings it to this length.
 const MIN_CHUNK_LENGTH: usize = 128 << 10;
 /// A pack ends with the block that reaches one of these limits.
 const MAX_BODY_LENGTH: usize = 16 << 20;
-const MAX_BLOCK_COUNT: u64 = 256;
+pub const MAX_BLOCK_COUNT: u64 = 256;
 
 /// The payloads of a final block's records in the log.
 pub(crate) struct EncodedBlock {
@@ -38,7 +40,7 @@ struct Chunk {
 
 /// Returns whether the store has a pack of the first heights.
 pub fn has_first_packs(client: &ObjectClient) -> Result<bool> {
-    Ok(!client.list_objects(&format_group_name(DIRECTORY, Height(1)))?.is_empty())
+    Ok(!client.list_objects(&format_group_name(PACK_DIRECTORY, Height(1)))?.is_empty())
 }
 
 /// The head and each chunk are sequences of byte strings.
@@ -111,7 +113,7 @@ impl PackBuilder {
         let last = Height(self.next_height.0 - 1);
         let leaf = Leaf { first: self.first, last, content: ContentId::compute(&head) };
         self.body.splice(..0, head);
-        objects.client.put_object(&leaf.format_name(DIRECTORY), self.body)?;
+        objects.client.put_object(&leaf.format_name(PACK_DIRECTORY), self.body)?;
         Ok(leaf)
     }
 }
@@ -132,7 +134,8 @@ impl Pack {
         heights: Range<u64>,
         source: Source,
     ) -> Result<Option<Self>> {
-        let head = objects.read_content(&leaf.format_name(DIRECTORY), 0, leaf.content, source)?;
+        let head =
+            objects.read_content(&leaf.format_name(PACK_DIRECTORY), 0, leaf.content, source)?;
         Ok(head.map(|head| Self { leaf, heights, head }))
     }
 
@@ -164,7 +167,7 @@ impl Pack {
         source: Source,
     ) -> Result<Option<Bytes>> {
         let offset = self.head.len() as u64 + chunk.offset;
-        objects.read_content(&self.leaf.format_name(DIRECTORY), offset, chunk.content, source)
+        objects.read_content(&self.leaf.format_name(PACK_DIRECTORY), offset, chunk.content, source)
     }
 
     /// Returns `None` if the chunk is damaged.
@@ -183,7 +186,7 @@ impl Pack {
         let (mut chunks, start) = (self.list_chunks(), self.head.len() as u64);
         let end =
             chunks.last().map_or(start, |last| last.content.get_range(start + last.offset).end);
-        let body = objects.client.read_range(&self.leaf.format_name(DIRECTORY), start..end)?;
+        let body = objects.client.read_range(&self.leaf.format_name(PACK_DIRECTORY), start..end)?;
         chunks.retain(|chunk| !self.select_heights(chunk).is_empty());
         let verify_chunk = |chunk: &Chunk| {
             let Range { start, end } = chunk.content.get_range(chunk.offset);
@@ -201,4 +204,51 @@ impl Pack {
 pub struct ChunkVerdict {
     pub heights: Range<u64>,
     pub is_intact: bool,
+}
+
+/// A pack that is known only from a listing, and has been read in full.
+pub struct FoundPack {
+    pub leaf: Leaf,
+    /// One for each height of `leaf`.
+    pub proofs: Vec<FinalityProof>,
+    pub intact_heights: RangeSet<u64>,
+}
+
+impl FoundPack {
+    /// Returns `None` if the head is damaged.
+    pub fn read(objects: &Objects, listed: ListedPack) -> Result<Option<Self>> {
+        let ListedPack { first, last, head_hash: hash, length } = listed;
+        let leaf = Leaf { first, last, content: ContentId { hash, length: 0 } };
+        let bytes = objects.client.read_range(&leaf.format_name(PACK_DIRECTORY), 0..length)?;
+        Ok(bytes.and_then(|bytes| Self::parse(leaf, &bytes)))
+    }
+
+    /// `leaf` lacks the length of the head.
+    fn parse(mut leaf: Leaf, bytes: &[u8]) -> Option<Self> {
+        let (heights, mut body) = (leaf.first.0..leaf.last.next().0, bytes);
+        let mut take_item = || {
+            let length = u32::deserialize(&mut body).ok()?;
+            body.split_off(..length as usize)
+        };
+        let chunks = take_item()?;
+        let proofs: Vec<_> = heights.clone().map(|_| take_item()).collect::<Option<_>>()?;
+        let head = ContentId::compute(&bytes[..bytes.len() - body.len()]);
+        leaf.content = Some(head).filter(|head| head.hash == leaf.content.hash)?;
+
+        let decode_proof = |(bytes, height)| {
+            let proof = borsh::from_slice::<FinalityProof>(bytes).ok()?;
+            (proof.headers.last()?.height == Height(height)).then_some(proof)
+        };
+        let proofs = proofs.into_iter().zip(heights.clone()).map(decode_proof);
+        let find_intact_heights = |chunk: Chunk| {
+            let content =
+                body.get(chunk.offset as usize..)?.get(..chunk.content.length as usize)?;
+            let heights =
+                intersect_ranges(&heights, &(chunk.first.0..chunk.last.0.checked_add(1)?));
+            (chunk.content.matches(content) && !heights.is_empty()).then_some(heights)
+        };
+        let chunks = borsh::from_slice::<Vec<Chunk>>(chunks).ok()?.into_iter();
+        let intact_heights = chunks.filter_map(find_intact_heights).collect();
+        Some(Self { leaf, proofs: proofs.collect::<Option<_>>()?, intact_heights })
+    }
 }

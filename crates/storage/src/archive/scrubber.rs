@@ -3,18 +3,18 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use hinterland_types::Height;
+use hinterland_types::{Chain, EpochProof, Height, encode};
 use rangemap::RangeSet;
 
 use super::ObjectHistory;
-use super::objects::Source;
+use super::objects::{ContentId, Source};
 use super::pack::ChunkVerdict;
 use crate::StoreReader;
 use crate::error::Result;
 use crate::log::Eviction;
 
-/// The first pass reads the newest packs up to these limits, so it does not grow with the history. An
-/// incomplete copy of a store lacks those. Each damaged pack starts such a pass again.
+/// The first pass looks for every pack in the store's listing, but reads only the newest ones up to these
+/// limits. Each damaged pack starts such a read again.
 const FIRST_PASS_BYTES: u64 = 256 << 20;
 const FIRST_PASS_PACK_COUNT: u64 = 256;
 
@@ -22,6 +22,8 @@ const FIRST_PASS_PACK_COUNT: u64 = 256;
 pub struct ObjectScrubber {
     history: Arc<ObjectHistory>,
     log: StoreReader,
+    /// The first pass looks for the packs from this height on in the listing.
+    listing_start: Option<u64>,
     /// The pass continues below this height.
     pass_end: u64,
     /// The bytes and the packs that the first pass may still read.
@@ -40,6 +42,7 @@ impl ObjectScrubber {
         Self {
             history,
             log,
+            listing_start: Some(0),
             pass_end: u64::MAX,
             first_pass_budget: Some((FIRST_PASS_BYTES, FIRST_PASS_PACK_COUNT)),
             recheck_start: 0,
@@ -52,14 +55,31 @@ impl ObjectScrubber {
         self.first_pass_budget.is_some()
     }
 
-    /// Reads the next older pack. Returns false instead at the end of a pass.
+    /// Reads both copies of each epoch proof of `chain` that the manifest names, and replaces damaged ones.
+    pub fn repair_epoch_proofs(&self, chain: &Chain) -> Result<()> {
+        let (objects, ids) =
+            (&self.history.objects, self.history.manifest.read().epoch_proofs.clone());
+        for (proof, id) in chain.list_epoch_proofs(chain.epoch()).iter().zip(ids) {
+            if id == ContentId::compute(&encode(proof))
+                && objects.read_page::<Arc<EpochProof>>(id, Source::Store)?.is_none()
+            {
+                tracing::warn!(epoch = %proof.get_epoch(), "replacing an absent or corrupt epoch proof");
+                objects.write_page(proof)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the next older pack, or lists some. Returns false instead at the end of a pass.
     pub fn verify_next_pack(&mut self) -> Result<bool> {
+        if let Some(start) = self.listing_start {
+            let result = self.history.check_pack_names(start);
+            self.log.refresh_archived_heights();
+            self.listing_start = result?;
+            return Ok(true);
+        }
         let heights = self.history.get_heights();
         let Some(range) = heights.iter().rfind(|range| range.start < self.pass_end) else {
-            let epoch_proofs = self.history.manifest.read().epoch_proofs.clone();
-            for id in epoch_proofs {
-                self.history.objects.read_page::<()>(id, Source::Store)?;
-            }
             (self.pass_end, self.first_pass_budget) = (u64::MAX, None);
             return Ok(false);
         };
@@ -134,7 +154,7 @@ impl ObjectScrubber {
 }
 
 impl ObjectHistory {
-    fn verify_pack(&self, height: Height) -> Result<(Range<u64>, u64)> {
+    pub(super) fn verify_pack(&self, height: Height) -> Result<(Range<u64>, u64)> {
         let (heights, pack) = self.find_pack(height, Source::Store)?;
         let Some(pack) = pack else { return Ok((heights, 0)) };
         let (length, verdicts) = pack.verify_chunks(&self.objects)?;

@@ -16,6 +16,8 @@ use crate::error::Result;
 
 /// This many adjacent entries of one level move to a page.
 const PAGE_ENTRY_COUNT: usize = 128;
+/// The objects that start within this many heights form a group.
+pub const GROUP_LENGTH: u64 = 100_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Leaf {
@@ -34,7 +36,7 @@ impl Leaf {
 
 /// The groups bound the size of a directory.
 pub fn format_group_name(directory: &str, first: Height) -> String {
-    format!("{directory}/{:07}", first.0 / 100_000)
+    format!("{directory}/{:07}", first.0 / GROUP_LENGTH)
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -117,25 +119,36 @@ impl HeightTree {
         self.0.remove(heights);
     }
 
+    /// Replaces whatever has served `heights`, which `leaf` holds.
+    pub fn expose_leaf(&mut self, heights: Range<u64>, leaf: Leaf) {
+        self.0.insert(heights, Node::Leaf(leaf));
+    }
+
     /// Replaces whatever has served the heights of `leaf`, and writes the pages that have become full.
     pub fn insert_leaf(&mut self, objects: &Objects, leaf: Leaf) -> Result<()> {
-        self.0.insert(leaf.first.0..leaf.last.next().0, Node::Leaf(leaf));
-        while let Some(page) = self.find_full_page() {
-            let heights = page[0].heights.start..page[PAGE_ENTRY_COUNT - 1].heights.end;
-            let level = page[0].node.get_level() + 1;
-            self.0.insert(heights, Node::Page { level, content: objects.write_page(&page)? });
+        self.expose_leaf(leaf.first.0..leaf.last.next().0, leaf);
+        self.write_full_pages(objects)
+    }
+
+    pub fn write_full_pages(&mut self, objects: &Objects) -> Result<()> {
+        while let pages @ [_, ..] = &self.list_full_pages()[..] {
+            for page in pages {
+                let heights = page[0].heights.start..page[PAGE_ENTRY_COUNT - 1].heights.end;
+                let level = page[0].node.get_level() + 1;
+                self.0.insert(heights, Node::Page { level, content: objects.write_page(page)? });
+            }
         }
         Ok(())
     }
 
-    fn find_full_page(&self) -> Option<Vec<Branch>> {
+    fn list_full_pages(&self) -> Vec<Vec<Branch>> {
         let branches = self.list_branches();
         let are_siblings = |first: &Branch, second: &Branch| {
             first.heights.end == second.heights.start
                 && first.node.get_level() == second.node.get_level()
         };
-        let page = branches.chunk_by(are_siblings).find_map(|run| run.get(..PAGE_ENTRY_COUNT));
-        page.map(<[_]>::to_vec)
+        let runs = branches.chunk_by(are_siblings);
+        runs.flat_map(|run| run.as_chunks::<PAGE_ENTRY_COUNT>().0).map(Vec::from).collect()
     }
 
     fn list_branches(&self) -> Vec<Branch> {

@@ -5,19 +5,24 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hinterland_types::{BlockHeader, Chain, Epoch, FinalityProof, Hash, Height, encode};
+use hinterland_types::{
+    BlockHeader, BlockState, Chain, Epoch, FinalityProof, Hash, Height, encode,
+};
 
 use super::ObjectHistory;
+use super::listing::PackListing;
 use super::manifest::{MANIFEST_DIRECTORY, Manifest};
-use super::objects::ContentId;
 use super::pack::PackBuilder;
 use super::root::RootId;
 use crate::StoreReader;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, ignore_corruption};
 use crate::log::is_subset;
 
 /// The newest blocks are uploaded at this interval, and whenever a segment is sealed or an epoch starts.
 const TAIL_INTERVAL: Duration = Duration::from_secs(10);
+/// Bounds the time for which a search for unnamed packs delays the uploads.
+const MAX_ADOPTION_TIME: Duration = Duration::from_secs(2);
+const PROBE_NAME: &str = "write-probe";
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum ManifestState {
@@ -76,7 +81,7 @@ impl BlockUploader {
                     "another process has taken over this prefix; give each archive its own";
                 client.refuse_writes(reason.into());
             }
-            _ => return Ok(ManifestState::Outdated),
+            _ => return self.probe_store(roots.last()).map(|()| ManifestState::Outdated),
         }
         client.check_writes("write", MANIFEST_DIRECTORY)?;
         if !roots.contains(&self.checked) {
@@ -95,6 +100,43 @@ impl BlockUploader {
         }
         let store_id = Hash::of_bytes(&client.read_store_id()?).truncate() as u64;
         Ok(ManifestState::Current { store_id })
+    }
+
+    /// Fails unless the store accepts the requests of a start, which would otherwise use the outdated
+    /// copy of the manifest again.
+    fn probe_store(&self, latest_root: Option<&RootId>) -> Result<()> {
+        let client = self.history.get_client();
+        latest_root.map(|root| root.read_value::<Manifest>(client)).transpose()?;
+        client.put_object(PROBE_NAME, encode(&self.stored))?;
+        Ok(client.delete_object(PROBE_NAME)?)
+    }
+
+    /// Names the packs that an operator has copied to the store, if they link to a gap in the archive's
+    /// blocks. Returns whether it has found any. It must follow a [`ManifestState::Current`].
+    pub fn adopt_packs(&mut self, chain: &Chain) -> Result<bool> {
+        let (history, log) = (self.history.clone(), self.log.clone());
+        let mut listing = PackListing::new(history.get_client());
+        let read_header = |height| match log.get_block_state(height) {
+            BlockState::Linked => {
+                Ok(ignore_corruption(log.read_proof(height))?.map(|proof| proof.header().clone()))
+            }
+            _ => Ok(None),
+        };
+        let (started_at, mut has_found, mut start) = (Instant::now(), false, 1);
+        while let Some(gap) = log.find_absent_heights(start)
+            && !(has_found && started_at.elapsed() > MAX_ADOPTION_TIME)
+        {
+            let Some(run) = history.find_linked_run(&mut listing, chain, &gap, read_header)? else {
+                start = gap.end;
+                continue;
+            };
+            let mut manifest = history.manifest.read().clone();
+            run.add_to_manifest(&mut manifest);
+            manifest.packs.write_full_pages(&history.objects)?;
+            self.write_manifest(manifest, run.heights)?;
+            has_found = true;
+        }
+        Ok(has_found)
     }
 
     /// Sets aside a manifest of another process that has a block which the current one lacks.
@@ -156,21 +198,8 @@ impl BlockUploader {
         if height >= self.history.get_last_height() {
             manifest.last_block = Some((epoch, header.to_ref()));
         }
-        self.upload_epoch_proofs(&mut manifest, &get_chain())?;
+        manifest.upload_epoch_proofs(&self.history.objects, &get_chain())?;
         self.write_manifest(manifest, leaf.first.0..leaf.last.next().0)
-    }
-
-    fn upload_epoch_proofs(&self, manifest: &mut Manifest, chain: &Chain) -> Result<()> {
-        let proofs = chain.list_epoch_proofs(chain.epoch());
-        let is_stored = |index: usize| {
-            manifest.epoch_proofs.get(index) == Some(&ContentId::compute(&encode(&proofs[index])))
-        };
-        let stored_count = (0..proofs.len()).rfind(|&index| is_stored(index)).map_or(0, |i| i + 1);
-        manifest.epoch_proofs.truncate(stored_count);
-        for proof in &proofs[stored_count..] {
-            manifest.epoch_proofs.push(self.history.objects.write_page(proof)?);
-        }
-        Ok(())
     }
 
     /// Readers use the pack of `new_heights` only once `manifest` is durable.

@@ -1,6 +1,6 @@
 //! How the log of an archive relates to its objects.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -91,6 +91,19 @@ impl StoreReader {
 
     pub(crate) fn get_active_sequence(&self) -> u32 {
         self.read_catalog().synced_end.sequence
+    }
+
+    /// Returns the first range of final heights from `start` on that neither the segments nor the objects hold.
+    pub(crate) fn find_absent_heights(&self, start: u64) -> Option<Range<u64>> {
+        let catalog = self.read_catalog();
+        let heights = start..catalog.blocks.get_greatest_height().next().0.max(start);
+        (&catalog.logged_heights | &catalog.archived_heights).gaps(&heights).next()
+    }
+
+    /// Returns the number of final blocks above the oldest one that waits for its upload.
+    pub fn measure_upload_lag(&self) -> u64 {
+        let oldest_height = self.list_unarchived_heights().first().map(|heights| heights.start);
+        oldest_height.map_or(0, |height| self.get_greatest_height().0.saturating_sub(height))
     }
 
     /// Returns the linked heights that only the segments hold.

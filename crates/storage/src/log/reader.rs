@@ -253,6 +253,11 @@ impl StoreReader {
         self.record_damaged_sequence(segment.sequence());
     }
 
+    /// Returns whether a read of this process has found damage in a segment.
+    pub fn has_found_damage(&self) -> bool {
+        self.read_catalog().last_damaged_sequence > 0
+    }
+
     fn record_damaged_sequence(&self, sequence: u32) {
         let last_sequence = &mut self.write_catalog().last_damaged_sequence;
         *last_sequence = sequence.max(*last_sequence);

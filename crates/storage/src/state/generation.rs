@@ -12,6 +12,8 @@ use crate::files;
 use crate::index::{IndexFailure, IndexLoader};
 use crate::table::{Table, TableWriter};
 
+pub const INDEX_DIRECTORY_NAME: &str = "index";
+
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 enum CheckpointKey {
     /// The block's `FinalityProof` and the snapshot's manifest.
@@ -34,7 +36,7 @@ impl Generation {
     }
 
     pub fn get_index_directory(&self) -> PathBuf {
-        self.directory.join("index")
+        self.directory.join(INDEX_DIRECTORY_NAME)
     }
 
     /// Creates the directory if it is missing.

@@ -23,7 +23,7 @@ use hinterland_types::{BlockHeader, Chain, Epoch, FinalityProof, Height, encode}
 
 use self::catalog::JournalCatalog;
 pub use self::checkpoint_writer::CheckpointWriter;
-use self::generation::Generation;
+use self::generation::{Generation, INDEX_DIRECTORY_NAME};
 pub use self::snapshot_reader::SnapshotReader;
 pub use self::snapshot_writer::SnapshotWriter;
 use crate::StoreReader;
@@ -81,6 +81,30 @@ impl StateDirectory {
             }
         }
         Ok(None)
+    }
+
+    /// Copies the latest checkpoint of `source` from `min_height` on, if there is one, to a new generation.
+    pub fn copy_checkpoint(&self, source: &Self, min_height: Height) -> Result<()> {
+        let _directory_lock = files::lock_directory(&self.path)?;
+        let Some(checkpoint) = source.find_checkpoint_files(min_height)? else { return Ok(()) };
+        let directory = self.create_generation_directory()?;
+        let source_directory = checkpoint.checkpoint_path.parent().expect("a file has a parent");
+        // The source may start from its index alone, because its journal is damaged.
+        let index_directory = source_directory.join(INDEX_DIRECTORY_NAME);
+        let _index_lock = files::lock_directory(&index_directory)?;
+        files::lock_directory(&directory.join(INDEX_DIRECTORY_NAME))?;
+        let names = files::list_file_names(&index_directory)?.into_iter();
+        let paths = names.map(|name| index_directory.join(name)).chain(checkpoint.journal_paths);
+        // A generation counts once it has a checkpoint.
+        for path in paths.chain([checkpoint.checkpoint_path.clone()]) {
+            let copy = directory.join(path.strip_prefix(source_directory).expect("it is inside"));
+            let temporary_path = copy.with_added_extension("tmp");
+            let file =
+                fs::copy(&path, &temporary_path).and_then(|_| fs::File::open(&temporary_path));
+            let result = file.and_then(|file| files::commit_file(&file, &temporary_path, &copy));
+            result.context("copy", &path)?;
+        }
+        Ok(())
     }
 
     /// Durably creates an empty generation. The caller holds the lock of the directory.

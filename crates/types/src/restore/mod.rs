@@ -7,6 +7,7 @@
 mod certificate;
 mod outline;
 mod plan;
+mod reach;
 mod report;
 mod selection;
 mod signing;
@@ -14,6 +15,7 @@ mod signing;
 pub use certificate::*;
 pub use outline::create_outline;
 pub use plan::*;
+pub use reach::{BlockRun, ServedBlocks};
 pub use report::*;
 pub use selection::RestoreSelection;
 pub use signing::*;

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::epoch_proof::find_node_change;
 use crate::{
-    Block, BlockHeader, BlockRef, Chain, ChainId, Epoch, EpochProof, FinalityProof, NodeChange,
-    NodeId, Nonce, ProofError, QuorumCertificate, SafetyRecord,
+    Block, BlockHeader, BlockRef, Chain, ChainId, Epoch, EpochProof, FinalityProof, Hash, Height,
+    NodeChange, NodeId, Nonce, ProofError, QuorumCertificate, SafetyRecord, ServedBlocks,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
@@ -31,6 +31,10 @@ pub struct RestoreReport {
     pub locked_qc: Option<QuorumCertificate>,
     /// The epoch of the safety record, below which the validator signs nothing.
     pub signing_epoch: Epoch,
+    /// The caller of [`Self::new`] sets it. It is at the end of the plan's binary form.
+    #[serde(default, skip_serializing_if = "ServedBlocks::is_default")]
+    #[borsh(skip)]
+    pub served: ServedBlocks,
 }
 
 impl RestoreReport {
@@ -54,7 +58,17 @@ impl RestoreReport {
             node_changes: blocks.filter_map(|block| find_node_change(block).cloned()).collect(),
             locked_qc: safety_record.map(|record| record.locked_qc.clone()),
             signing_epoch: safety_record.map_or(Epoch(0), SafetyRecord::get_epoch),
+            served: ServedBlocks::default(),
         }
+    }
+
+    pub fn compute_digest(&self) -> Hash {
+        Hash::of_value("hinterland/restore-report", &(self, &self.served))
+    }
+
+    /// Requires a verified report.
+    pub fn get_final_height(&self) -> Height {
+        self.finalized.as_ref().map_or(Height(0), |proof| proof.header().height)
     }
 
     /// Returns `chain` in the latest epoch of the report. The last final block may be one that

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use super::outline::Outline;
+use super::reach::{SyncRanges, fill_gaps};
 use crate::{
-    BlockHeader, BlockId, BlockRef, Chain, Epoch, FinalityProof, Height, NodeChange, NodeId,
-    NodeSet, ProofError, Restore, RestorePlanError, RestoreReport, View,
+    BlockHeader, BlockId, BlockRef, Chain, FinalityProof, Height, NodeChange, NodeId, NodeSet,
+    ProofError, Release, Restore, RestorePlan, RestorePlanError, RestoreReport, Role, View,
 };
 
 /// Validators vote for far fewer blocks above their final one.
@@ -24,9 +25,43 @@ pub struct RestoreSelection {
     pub unproven_change: Option<(BlockHeader, NodeChange)>,
     /// The blocks that a node reports as final, and that the restore abandons.
     pub abandoned_blocks: Vec<(NodeId, BlockRef)>,
+    /// The height of the last kept block that a node has finalized.
+    pub final_height: Height,
+    /// The certified block that only [`RestorePlan::undoes_release`] keeps from being the start block.
+    pub undone_block: Option<BlockRef>,
+    /// Whether the validators' reports leave it open that a quorum has locked `undone_block`.
+    may_undo_final_block: bool,
+    /// Why some node could not obtain the state of the start block.
+    obstacle: Option<RestorePlanError>,
 }
 
 impl RestoreSelection {
+    /// Fails unless each reporting node of the restored chain can obtain the start block from its peers.
+    pub fn check_resumption(&self) -> Result<(), RestorePlanError> {
+        self.obstacle.clone().map_or(Ok(()), Err)
+    }
+
+    /// Returns the release after the restore, which is that of the start block.
+    pub fn find_release(&self) -> Option<Release> {
+        let height = self.restore.start_block.height;
+        self.chain.iter_epochs().rfind(|epoch| epoch.start_block().height < height)?.release()
+    }
+
+    /// Returns the length of the longest branch of final blocks that the restore is known to abandon.
+    /// A node has had a final block at `last_final_height`.
+    pub fn count_abandoned_blocks(&self, last_final_height: Height) -> u64 {
+        let Restore { start_block, common_height, .. } = self.restore;
+        let count_blocks = |block: &BlockRef| {
+            let is_later = common_height.next() >= start_block.height && *block > start_block;
+            let base = if is_later { start_block.height } else { common_height };
+            block.height.0.saturating_sub(base.0).max(1)
+        };
+        let undone_block = self.undone_block.iter().filter(|_| self.may_undo_final_block);
+        let blocks = self.abandoned_blocks.iter().map(|(_, block)| block).chain(undone_block);
+        let later_count = last_final_height.0.saturating_sub(start_block.height.0);
+        blocks.map(count_blocks).fold(later_count, u64::max)
+    }
+
     /// Returns the nodes of `restore.epoch`, which are also those after the restore.
     pub fn list_next_nodes(&self) -> Result<NodeSet, ProofError> {
         let Some((_, change)) = &self.unproven_change else {
@@ -64,20 +99,43 @@ impl Candidate<'_> {
         let start_proof = self.chain.start_proof().filter(|_| self.view == View::default());
         start_proof.map_or(self.view, |proof| proof.get_commit_certificate().view()).is_of_restore()
     }
+
+    /// Returns whether the block is of a release of which no source proves a final block.
+    fn is_of_unfinalized_release(&self, sources: &[Source]) -> bool {
+        let change = self.chain.start_proof().and_then(|proof| proof.as_node_change());
+        let start_height = self.chain.start_block().height;
+        let mut certificates = sources.iter().flat_map(|source| source.report.iter_certificates());
+        change.is_some_and(|proof| proof.change.release.is_some())
+            && self.block.height > start_height
+            && !certificates.any(|qc| {
+                qc.data.epoch == self.chain.epoch()
+                    && qc.get_finalized_block().is_some_and(|block| block.height > start_height)
+                    && qc.verify(&self.chain).is_ok()
+            })
+    }
 }
 
 pub(super) fn select_restore(
     chain: &Chain,
-    reports: &[RestoreReport],
-    next_epoch: Epoch,
+    plan: &RestorePlan,
 ) -> Result<RestoreSelection, RestorePlanError> {
-    let sources = reports.iter().map(|report| match report.verify(chain) {
-        Ok(chain) => Ok(Source { report, chain }),
-        Err(cause) => Err(RestorePlanError::InvalidReport { node: report.node, cause }),
+    let chains = plan.reports.iter().map(|report| {
+        let node = report.node;
+        report.verify(chain).map_err(|cause| RestorePlanError::InvalidReport { node, cause })
     });
-    let sources: Vec<Source> = sources.collect::<Result<_, _>>()?;
+    let chains: Vec<Chain> = chains.collect::<Result<_, _>>()?;
+    let (reports, next_epoch) = (fill_gaps(&plan.reports, &chains), plan.next_epoch);
+    let sources = reports.iter().zip(chains).map(|(report, chain)| Source { report, chain });
+    let sources = Vec::from_iter(sources);
     let branches = Branches::new(&sources);
-    let candidate = branches.select_candidate(&sources).ok_or(RestorePlanError::NoReports)?;
+    let select_candidate = |undoes_release| {
+        branches.select_candidate(&sources, undoes_release).ok_or(RestorePlanError::NoReports)
+    };
+    let mut candidate = select_candidate(false)?;
+    let mut undone_block = None;
+    if plan.undoes_release && candidate.is_of_unfinalized_release(&sources) {
+        undone_block = Some(std::mem::replace(&mut candidate, select_candidate(true)?).block);
+    }
     let base_id = candidate.get_base_id();
     let Candidate { block: start_block, chain, unfinalized_headers, .. } = candidate;
 
@@ -107,7 +165,79 @@ pub(super) fn select_restore(
         (restore.epoch, restore.epoch_start_id) = (chain.epoch().next(), start_block.id);
     }
     let abandoned_blocks = list_abandoned_blocks(&sources, &chain, &restore);
-    Ok(RestoreSelection { restore, chain, unproven_change, abandoned_blocks })
+    let mut selection = RestoreSelection {
+        final_height: Height(start_block.height.0.saturating_sub(unfinalized_headers.len() as u64)),
+        may_undo_final_block: may_be_locked_by_quorum(&reports, &chain),
+        restore,
+        chain,
+        unproven_change,
+        abandoned_blocks,
+        undone_block,
+        obstacle: None,
+    };
+    selection.obstacle = find_obstacle(&selection, &sources, &plan.reports)?;
+    Ok(selection)
+}
+
+/// A block is final only after a quorum has locked it, which f + 1 validators without a lock above the
+/// start of the epoch rule out.
+fn may_be_locked_by_quorum(reports: &[RestoreReport], chain: &Chain) -> bool {
+    let is_unlocked = |report: &&RestoreReport| {
+        report.node.role == Role::Validator
+            && chain.get_node(report.node).is_some()
+            && report.locked_qc.as_ref().is_some_and(|qc| qc.block() <= chain.start_block())
+    };
+    reports.iter().filter(is_unlocked).count() <= chain.fault_threshold()
+}
+
+/// `reports` are those of `sources` before [`fill_gaps`].
+fn find_obstacle(
+    selection: &RestoreSelection,
+    sources: &[Source],
+    reports: &[RestoreReport],
+) -> Result<Option<RestorePlanError>, ProofError> {
+    let RestoreSelection { restore, chain, abandoned_blocks, .. } = selection;
+    let next_nodes = selection.list_next_nodes()?;
+    let is_member = |node| next_nodes.find_offset(node).is_ok();
+    // Former nodes are peers too.
+    let is_peer =
+        |node| is_member(node) || chain.iter_epochs().any(|epoch| epoch.get_node(node).is_some());
+    let is_kept = |report: &RestoreReport| {
+        abandoned_blocks.iter().all(|&(node, _)| node != report.node)
+            || report.finalized.as_ref().is_none_or(|proof| {
+                proof.verify(chain).is_ok_and(|header| !restore.abandons_block(header.to_ref()))
+            })
+    };
+    let find_holder = |is_selected: &dyn Fn(NodeId) -> bool| {
+        let reports = sources.iter().map(|source| source.report);
+        let reports = reports.filter(|report| is_selected(report.node) && is_kept(report));
+        reports.max_by_key(|report| report.get_final_height()).map(|report| report.node)
+    };
+
+    let (start_block, epoch) = (restore.start_block, restore.epoch);
+    let peers = sources.iter().filter(|source| is_peer(source.report.node));
+    let Some(headers) = Branches::new(peers).list_unfinalized_headers(start_block.id) else {
+        let (holder, height) = (find_holder(&|node| !is_peer(node)), start_block.height);
+        return Ok(holder.map(|holder| RestorePlanError::StartOutsideEpoch {
+            holder,
+            height,
+            epoch,
+        }));
+    };
+    let height = Height(start_block.height.0.saturating_sub(headers.len() as u64));
+    let ranges = SyncRanges::new(reports.iter().filter(|r| is_peer(r.node) && is_kept(r)));
+    let lagging = reports.iter().filter(|report| is_member(report.node)).filter_map(|report| {
+        let own_height = if is_kept(report) { report.get_final_height() } else { Height(0) };
+        Some((report.node, ranges.find_reachable_height(own_height))).filter(|&(_, h)| h < height)
+    });
+    let (nodes, heights): (Vec<_>, Vec<_>) = lagging.unzip();
+    let obstacle = heights.first().zip(find_holder(&is_peer));
+    Ok(obstacle.map(|(&reachable_height, holder)| RestorePlanError::UnreachableStart {
+        nodes,
+        reachable_height,
+        holder,
+        height,
+    }))
 }
 
 /// Returns ancestors of the final block `base_id` that exclude forks, and the lowest height at which a
@@ -174,7 +304,10 @@ struct Branches<'a> {
 }
 
 impl<'a> Branches<'a> {
-    fn new(sources: &[Source<'a>]) -> Self {
+    fn new<'b>(sources: impl IntoIterator<Item = &'b Source<'a>>) -> Self
+    where
+        'a: 'b,
+    {
         let (mut final_blocks, mut unfinalized_blocks) = (BTreeMap::new(), BTreeMap::new());
         for &Source { report, ref chain } in sources {
             let final_id = report.get_final_block(chain).id;
@@ -210,9 +343,10 @@ impl<'a> Branches<'a> {
 
     /// The view of an earlier restore's start block says nothing about its age. Until that restore's epoch
     /// has a certificate, a newer backup replaces its start block.
-    fn select_candidate(&self, sources: &[Source]) -> Option<Candidate<'a>> {
+    fn select_candidate(&self, sources: &[Source], undoes_release: bool) -> Option<Candidate<'a>> {
         let mut candidates =
             Vec::from_iter(sources.iter().flat_map(|source| self.list_candidates(source, sources)));
+        candidates.retain(|other| !undoes_release || !other.is_of_unfinalized_release(sources));
         candidates.sort_by_key(|candidate| {
             (candidate.chain.epoch(), candidate.view, candidate.block.slot, candidate.block)
         });

@@ -420,3 +420,121 @@ fn certified_change_of_the_nodes_is_finalized_before_the_restore() {
     assert_eq!(Vec::from_iter(chain.iter_epochs().map(|chain| chain.epoch().0)), [0, 1, 1_000]);
     assert_eq!((chain.start_block(), chain.get_node(removed)), (block.to_ref(), None));
 }
+
+#[test]
+fn signer_accepts_only_an_epoch_between_its_report_and_its_clock() {
+    let fixture = Fixture::default();
+    let mut reports = create_reports(&fixture);
+    let get_time =
+        |age_s: u64| Timestamp(fixture.chain.genesis().genesis_time_ms.0 + 1_000 * age_s);
+    let accepts = |reports: &[_], planned_s| {
+        let plan = create_plan_at(&fixture, reports, planned_s);
+        plan.check_clock(&fixture.chain, get_time(100), get_time(200)).is_ok()
+    };
+    assert_eq!(
+        [94, 95, 205, 206].map(|age_s| accepts(&reports, age_s)),
+        [false, true, true, false]
+    );
+    // An earlier restore has had a fast clock.
+    reports[0].signing_epoch = Epoch(5_000);
+    assert_eq!([200, 5_003].map(|age_s| accepts(&reports, age_s)), [true, false]);
+}
+
+#[test]
+fn blocks_above_a_gap_are_kept_if_other_nodes_hold_the_gap() {
+    let fixture = Fixture::default();
+    let branch = extend_branch(&fixture, &[], 1..=9);
+    let create_run = |first_height, last_height: usize| BlockRun {
+        first_height: Height(first_height),
+        last: branch[last_height - 1].clone(),
+    };
+    let mut reports = create_reports(&fixture);
+    set_branch(&mut reports[0], &branch[..3], 1);
+    reports[0].served.later_runs = vec![create_run(7, 9)];
+    set_branch(&mut reports[1], &branch[..1], 1);
+    for (first_height, expected) in [(5, 3), (4, 9)] {
+        reports[1].served.later_runs = vec![create_run(first_height, 6)];
+        let selection = create_plan(&fixture, &reports).evaluate(&fixture.chain).unwrap();
+        assert_eq!(selection.restore.start_block.height, Height(expected));
+        assert_eq!(selection.count_abandoned_blocks(Height(9)), 9 - expected);
+        assert_eq!(selection.check_resumption(), Ok(()));
+    }
+}
+
+#[test]
+fn plan_cannot_resume_unless_every_node_can_obtain_the_start_block() {
+    let fixture = Fixture::default();
+    let branch = extend_branch(&fixture, &[], 1..=9);
+    let check_resumption = |reports: &[_]| {
+        create_plan(&fixture, reports).evaluate(&fixture.chain).unwrap().check_resumption()
+    };
+    let mut reports = create_reports(&fixture);
+    let (holder, height) = (reports[0].node, Height(9));
+    set_branch(&mut reports[0], &branch, 1);
+    reports[0].served.least_peer_height = Height(5);
+    set_branch(&mut reports[1], &branch[..4], 1);
+    let Err(RestorePlanError::UnreachableStart { nodes, reachable_height, .. }) =
+        check_resumption(&reports)
+    else {
+        panic!("no node has block 5");
+    };
+    assert!(nodes.len() == reports.len() - 1 && !nodes.contains(&holder));
+    assert_eq!(reachable_height, Height(4));
+    set_branch(&mut reports[1], &branch[..5], 1);
+    assert_eq!(check_resumption(&reports), Ok(()));
+
+    let mut reports = create_reports(&fixture);
+    let holder = "archive-9".parse().unwrap();
+    reports.push(RestoreReport { node: holder, ..reports[0].clone() });
+    set_branch(reports.last_mut().unwrap(), &branch, 1);
+    let expected = RestorePlanError::StartOutsideEpoch { holder, height, epoch: Epoch(0) };
+    assert_eq!(check_resumption(&reports), Err(expected));
+}
+
+#[test]
+fn only_another_binary_undoes_a_release_and_only_one_without_a_final_block() {
+    let fixture = Fixture::default();
+    let release = Release { protocol_version: Release::OWN.protocol_version + 1, ..Release::OWN };
+    let change = NodeChange { release: Some(release), ..NodeChange::default() };
+    let [last] = create_branch(&fixture);
+    let last =
+        fixture.prove_header(BlockHeader { node_change: Some(change.compute_digest()), ..last });
+    let chain = fixture.chain.with_epoch(&EpochProof::for_change(change, last.clone()).into());
+    let upgraded = Fixture { chain: chain.unwrap().into(), ..fixture.clone() };
+    let [first] = create_branch(&upgraded);
+    let mut reports = create_reports(&upgraded);
+    for report in &mut reports {
+        report.finalized = Some(last.clone());
+        report.locked_qc = Some(QuorumCertificate::for_genesis(&upgraded.chain));
+    }
+    let select_start = |reports: &[RestoreReport], own_release| {
+        let chain = Chain::clone(&fixture.chain).with_own_release(own_release).into();
+        let plan = create_plan(&Fixture { chain, ..fixture.clone() }, reports);
+        // The outcome does not depend on the binary that evaluates the plan.
+        let selection = plan.evaluate(&fixture.chain).unwrap();
+        let abandoned_count = selection.count_abandoned_blocks(Height(1));
+        (selection.restore.start_block.height.0, selection.find_release(), abandoned_count)
+    };
+    // The block may have been final once three of four validators have locked it.
+    for (index, abandoned_count) in [0, 0, 1].into_iter().enumerate() {
+        reports[index].locked_qc = Some(certify_block(&upgraded, &first, 1));
+        reports[index].unfinalized_headers = vec![first.clone()];
+        assert_eq!(select_start(&reports, Release::OWN), (1, None, abandoned_count));
+        assert_eq!(select_start(&reports, release), (2, Some(release), 0));
+    }
+    reports[3].finalized = Some(upgraded.prove_header(first));
+    assert_eq!(select_start(&reports, Release::OWN), (2, Some(release), 0));
+}
+
+#[test]
+fn approval_covers_the_optional_fields_and_a_plan_without_them_keeps_its_released_forms() {
+    let fixture = Fixture::default();
+    let plan = create_plan(&fixture, &create_reports(&fixture));
+    assert_eq!(encode(&plan), encode(&(plan.next_epoch, &plan.lost_nodes, &plan.reports)));
+    let json = serde_json::to_string(&plan).unwrap();
+    assert!(!json.contains("served") && !json.contains("undoes_release"), "{json}");
+    assert_eq!(serde_json::from_str::<RestorePlan>(&json).unwrap(), plan);
+    let mut altered = [RestorePlan { undoes_release: true, ..plan.clone() }, plan.clone()];
+    altered[1].reports[2].served.least_peer_height = Height(1);
+    assert!(altered.iter().all(|other| encode(other) != encode(&plan)));
+}

@@ -18,7 +18,7 @@ use hinterland_types::{Chain, Name, NodeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::node_steps::{create_reports, install_certificate, sign_plan};
+use self::node_steps::{create_reports, import_blocks, install_certificate, sign_plan};
 use self::plan_file::PlanFile;
 use self::summary::print_summary;
 use crate::identity::load_chain;
@@ -43,6 +43,17 @@ enum Step {
         /// The directory that gets NODE.json for each node
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
+    },
+    /// If `plan` asks for it: gives stopped nodes the later blocks of another node's data directory
+    Import {
+        #[command(flatten)]
+        nodes: NodeArgs,
+        /// The node whose data directory it is
+        #[arg(long, value_name = "NODE")]
+        from: NodeId,
+        /// That data directory, or a copy of it
+        #[arg(value_name = "DATA_DIRECTORY")]
+        source: PathBuf,
     },
     /// Selects the last block that is kept, and prints what is abandoned
     Plan {
@@ -69,6 +80,9 @@ enum Step {
         /// The operator's secret key file
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
+        /// Accepts the loss of this many final blocks, which must be the plan's abandoned_block_count
+        #[arg(long, value_name = "COUNT", default_value_t = 0)]
+        abandon_blocks: u64,
         /// The plan, which is rewritten
         plan: PathBuf,
     },
@@ -175,17 +189,21 @@ pub fn run(args: Args) -> Result<()> {
             let reports = create_reports(&configs)?;
             reports.iter().try_for_each(|file| write_node_file(&output, file.report.node, file))
         }
+        Step::Import { nodes, from, source } => {
+            import_blocks(&nodes.load_configs()?.1, &source, from)
+        }
         Step::Plan { genesis, lost, output, reports } => {
             let chain = load_chain(&genesis)?;
             let plan = PlanFile::new(&chain, read_node_files(&reports)?, lost.nodes)?;
             print_summary(&chain, &plan)?;
             replace_json(&output, &plan)
         }
-        Step::Approve { genesis, name, key, plan: path } => {
+        Step::Approve { genesis, name, key, abandon_blocks, plan: path } => {
             let (chain, key) = (load_chain(&genesis)?, read_member_secret_key(&key)?);
             let _lock = lock_parent(&path)?;
             let mut plan = PlanFile::read(&path)?;
             print_summary(&chain, &plan)?;
+            plan.check_before_approval(&chain, abandon_blocks)?;
             let (count, threshold) = plan.add_approval(&chain, name, &key)?;
             replace_json(&path, &plan)?;
             eprintln!("The plan has {count} of the {threshold} approvals that it needs.");

@@ -1,32 +1,50 @@
 //! The steps that run on a host, for all its nodes at once.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use hinterland_node::{NodeConfig, NodeError, StoppedNode};
 use hinterland_trust::TrustFile;
-use hinterland_types::{Chain, RestorePlanError, RestoreSignature, Role};
+use hinterland_types::{Chain, NodeId, RestorePlanError, RestoreSignature, Role};
 use rayon::prelude::*;
 
 use super::plan_file::{FORMAT_VERSION, PlanFile, ReportFile};
 
 fn open_node(config: &NodeConfig) -> Result<StoppedNode> {
-    StoppedNode::open(config)
-        .with_context(|| format!("cannot load the stopped node {}", config.node))
+    StoppedNode::open(config).with_context(|| describe_failure(config))
+}
+
+fn describe_failure(config: &NodeConfig) -> String {
+    format!("cannot load the stopped node {}", config.node)
 }
 
 pub fn create_reports(configs: &[NodeConfig]) -> Result<Vec<ReportFile>> {
     let create_report = |config| {
-        let node = open_node(config)?;
+        let (node, report) =
+            StoppedNode::create_report(config).with_context(|| describe_failure(config))?;
         node.describe_damaged_objects().iter().for_each(|warning| eprintln!("warning: {warning}"));
         Ok(ReportFile {
             format_version: FORMAT_VERSION,
-            report: node.create_report()?,
+            report,
             last_voted_height: node.find_last_voted_height(),
             directory: node.prove_directory(),
+            last_final_height: node.get_last_final_height(),
+            held_heights: Some(node.list_held_heights()),
         })
     };
     configs.par_iter().map(create_report).collect()
+}
+
+pub fn import_blocks(configs: &[NodeConfig], directory: &Path, source_node: NodeId) -> Result<()> {
+    // Opening a log would create it.
+    let has_files = directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    ensure!(has_files, "{} is no data directory", directory.display());
+    for config in configs.iter().filter(|config| config.node != source_node) {
+        let block_count = open_node(config)?.import_blocks(directory, source_node)?;
+        eprintln!("Imported {block_count} final blocks for {}. Report it again.", config.node);
+    }
+    Ok(())
 }
 
 /// Skips a validator that is lost or has no key of the epoch, because a quorum of the others suffices.
@@ -36,6 +54,7 @@ pub fn sign_plan(
     plan: &PlanFile,
 ) -> Result<Vec<RestoreSignature>> {
     let selection = plan.plan.evaluate(chain)?;
+    selection.check_resumption()?;
     let sign_as_validator = |config: &NodeConfig| {
         let mut node = open_node(config)?;
         plan.check_approvals(&selection, &node)?;

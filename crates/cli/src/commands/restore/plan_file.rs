@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 
 pub const FORMAT_VERSION: u32 = 1;
 
+/// The first and the last height of each range.
+type HeightRanges = Vec<(Height, Height)>;
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReportFile {
@@ -23,6 +26,11 @@ pub struct ReportFile {
     pub report: RestoreReport,
     pub last_voted_height: Option<Height>,
     pub directory: Option<DirectoryResponse>,
+    /// The greatest height that the node's files show to have been final, whether or not they hold it.
+    #[serde(default)]
+    pub last_final_height: Height,
+    /// The blocks that the node holds, or that are declared lost.
+    pub held_heights: Option<HeightRanges>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +41,12 @@ pub struct PlanFile {
     approvals: BTreeMap<Name, Signature>,
     /// The greatest of the reports. It only informs the signers.
     pub last_voted_height: Option<Height>,
+    /// The greatest of the reports.
+    #[serde(default)]
+    pub last_final_height: Height,
+    /// The kept blocks that no node holds.
+    #[serde(default)]
+    pub gaps: HeightRanges,
     /// Proves the operators of the newest kept state to a validator whose own state is older.
     directory: Option<DirectoryResponse>,
     pub plan: RestorePlan,
@@ -44,16 +58,43 @@ impl PlanFile {
             ProofError::check_field("format_version", file.format_version, FORMAT_VERSION)?;
         }
         let last_voted_height = files.iter().filter_map(|file| file.last_voted_height).max();
+        let last_final_height = files.iter().map(|file| file.last_final_height).max();
+        let held_heights =
+            Vec::from_iter(files.iter().map(|file| (file.report.node, file.held_heights.clone())));
         let (reports, directories): (_, Vec<_>) =
             files.into_iter().map(|file| (file.report, file.directory)).unzip();
         let plan = RestorePlan::new(chain, reports, lost_nodes, Timestamp::now())?;
         let selection = plan.evaluate(chain)?;
+        selection.check_resumption()?;
         let directories = directories.into_iter().flatten();
         let directory = directories
             .filter(|response| is_kept(&selection, &response.finality_proof))
             .max_by_key(|response| response.finality_proof.header().height);
-        let approvals = BTreeMap::new();
-        Ok(Self { format_version: FORMAT_VERSION, approvals, last_voted_height, directory, plan })
+        Ok(Self {
+            format_version: FORMAT_VERSION,
+            approvals: BTreeMap::new(),
+            last_voted_height,
+            last_final_height: last_final_height.unwrap_or_default(),
+            gaps: list_gaps(&selection, held_heights).unwrap_or_default(),
+            directory,
+            plan,
+        })
+    }
+
+    /// Fails unless the chain can resume, the plan's epoch is not ahead of the clock, and `abandoned_count` is
+    /// the number of final blocks that the plan is known to abandon.
+    pub fn check_before_approval(&self, chain: &Chain, abandoned_count: u64) -> Result<()> {
+        let selection = self.plan.evaluate(chain)?;
+        selection.check_resumption()?;
+        self.plan.check_clock(chain, chain.genesis().genesis_time_ms, Timestamp::now())?;
+        let expected = selection.count_abandoned_blocks(self.last_final_height);
+        ensure!(
+            abandoned_count == expected,
+            "the plan abandons {expected} blocks that are known to be final, and --abandon-blocks is \
+             {abandoned_count}; look for files that hold them and create a new plan, or pass \
+             --abandon-blocks {expected}"
+        );
+        Ok(())
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -120,6 +161,31 @@ impl PlanFile {
         };
         self.approvals.iter().filter(is_valid).count()
     }
+}
+
+/// Returns `None` if a report does not say which heights its node holds.
+fn list_gaps(
+    selection: &RestoreSelection,
+    held_heights: Vec<(NodeId, Option<HeightRanges>)>,
+) -> Option<HeightRanges> {
+    let mut ranges = Vec::new();
+    for (node, heights) in held_heights {
+        let is_abandoned = selection.abandoned_blocks.iter().any(|&(other, _)| other == node);
+        let limit =
+            if is_abandoned { selection.restore.common_height } else { Height(u64::MAX - 1) };
+        let heights = heights?.into_iter().map(|(first, last)| (first, last.min(limit)));
+        ranges.extend(heights.filter(|(first, last)| first <= last));
+    }
+    // The blocks above this one are not final yet, and some node holds them.
+    let end = selection.final_height.next();
+    ranges.push((end, end));
+    ranges.sort_unstable();
+    let (mut gaps, mut next_height) = (Vec::new(), Height(1));
+    for (first, last) in ranges.into_iter().take_while(|&(first, _)| first <= end) {
+        gaps.extend((next_height < first).then(|| (next_height, Height(first.0 - 1))));
+        next_height = next_height.max(last.next());
+    }
+    Some(gaps)
 }
 
 /// A chain without operators needs no approval.

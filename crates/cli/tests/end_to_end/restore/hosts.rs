@@ -2,9 +2,12 @@
 
 use std::fs;
 
+use hinterland_node::NodeConfig;
+use serde_json::{Value, json};
+
 use super::support::*;
 use super::{assert_kept, settle_trade, stop_network};
-use crate::epochs::wait_until_healthy;
+use crate::epochs::{change_nodes, wait_until_healthy};
 use crate::harness::Workspace;
 use crate::operation::copy_directory;
 use crate::separate_hosts::{self, NODES, create_network, spawn_node};
@@ -177,4 +180,109 @@ fn separate_nodes_of_a_chain_without_operators_are_restored_without_approvals() 
     workspace.run_command("status --genesis genesis.json --wait-s 60", 0);
     assert_eq!(submit("70", 1).list_results(), ["conflict"]);
     workspace.run_command("verify --genesis genesis.json out-50", 0);
+}
+
+#[test]
+fn validator_signs_one_plan_per_report_and_none_from_a_copy_of_its_files() {
+    let workspace = start_minimal_devnet();
+    settle_trade(&workspace, "kept", "10");
+    stop_network(&workspace);
+    create_plan(&workspace);
+    let original = workspace.read_json("plan.json");
+    let write_plan = |edit: &dyn Fn(&mut Value)| {
+        let mut file = original.clone();
+        edit(&mut file["plan"]);
+        workspace.write_file("plan.json", &file.to_string());
+    };
+    let epoch = original["plan"]["next_epoch"].as_u64().unwrap();
+    write_plan(&|plan| plan["next_epoch"] = (epoch + 8 * 3_600).into());
+    assert_refused(&workspace, &format_approval("operator-0"), "correct the clock");
+
+    write_plan(&|_| {});
+    approve_plan(&workspace, ["operator-0", "operator-1"]);
+    let approved = workspace.read_json("plan.json").to_string();
+    copy_directory(&workspace, "net/data", "backup");
+    copy_directory(&workspace, "net/keys", "keys-backup");
+    workspace.run_command(SIGN, 0);
+    write_plan(&|plan| {
+        plan["lost_nodes"] = json!([plan["reports"].as_array_mut().unwrap().remove(0)["node"]]);
+    });
+    approve_plan(&workspace, ["operator-0", "operator-1"]);
+    assert_refused(&workspace, SIGN, "has signed another plan");
+
+    workspace.write_file("plan.json", &approved);
+    complete_restore(&workspace);
+    stop_network(&workspace);
+    // The hosts are lost, and return to backups from between the report and the signature.
+    fs::remove_file(workspace.resolve_path("net/trust.json")).unwrap();
+    copy_directory(&workspace, "backup", "net/data");
+    copy_directory(&workspace, "keys-backup", "net/keys");
+    assert_refused(&workspace, SIGN, "no current report");
+}
+
+#[test]
+fn blocks_that_only_a_node_outside_the_epoch_holds_are_imported_before_any_signature() {
+    let workspace = start_minimal_devnet();
+    back_up_network(&workspace);
+    let height = settle_trade(&workspace, "kept", "10");
+    workspace.read_buyer_balance("producer-0", &height);
+    stop_network(&workspace);
+    // Like a node that a pending change adds, it has the chain and is no member.
+    workspace.run_command("keygen --role producer --output added", 0);
+    let (node, data_directory) = ("producer-7".parse().unwrap(), workspace.resolve_path("added"));
+    let key_file = workspace.resolve_path("added.secret.json");
+    let config = workspace.load_config("producer-0");
+    let config = NodeConfig { node, data_directory, key_file, epoch_floor_file: None, ..config };
+    config.save(&workspace.resolve_path("added.toml")).unwrap();
+    workspace.run_command("init --config added.toml", 0);
+    workspace
+        .run_command("restore import --config added.toml --from producer-0 net/data/producer-0", 0);
+    restore_backups(&workspace, &list_roles(0));
+
+    workspace.run_command("restore report --config added.toml --output reports", 0);
+    workspace.run_command("restore report --dir net --output reports", 0);
+    let plan = format!("restore plan {GENESIS} --output plan.json reports");
+    assert_refused(&workspace, &plan, "only producer-7 holds the block");
+    assert_refused(
+        &workspace,
+        "restore import --dir net --from producer-7 typo",
+        "no data directory",
+    );
+    workspace.run_command("restore import --dir net --node leader-0 --from producer-7 added", 0);
+    create_plan(&workspace);
+    approve_plan(&workspace, ["operator-0", "operator-1"]);
+    complete_restore(&workspace);
+    assert_kept(&workspace, "kept");
+}
+
+#[test]
+fn rekeyed_network_is_restored_onto_other_addresses() {
+    let workspace = start_minimal_devnet();
+    change_nodes(&workspace, &format!("--rekey {}", list_roles(0)));
+    settle_trade(&workspace, "kept", "10");
+    stop_network(&workspace);
+    // Each node takes the peer address and the API of the next one.
+    let nodes = workspace.open_devnet().nodes().to_vec();
+    let configs =
+        Vec::from_iter(nodes.iter().map(|node| workspace.load_config(&node.name.to_string())));
+    let (mut genesis, mut devnet) =
+        ["genesis", "devnet"].map(|name| workspace.read_json(&format!("net/{name}.json"))).into();
+    for (index, (node, config)) in nodes.iter().zip(&configs).enumerate() {
+        let next_index = (index + 1) % nodes.len();
+        let NodeConfig { peer_listen_address, api_listen_address, .. } = configs[next_index];
+        let (address, api_url) = (peer_listen_address.to_string(), &nodes[next_index].api_url);
+        let entry = &mut genesis[format!("{}s", node.name.role)][0];
+        (entry["address"], entry["api_url"]) = (json!(address), json!(api_url));
+        genesis["moved_nodes"][node.name.to_string()] =
+            json!({"epoch": 1, "address": address, "api_url": api_url});
+        devnet["nodes"][index]["api_url"] = json!(api_url);
+        let config = NodeConfig { peer_listen_address, api_listen_address, ..config.clone() };
+        config.save(&node.config_file).unwrap();
+    }
+    workspace.write_file("net/genesis.json", &genesis.to_string());
+    workspace.write_file("net/devnet.json", &devnet.to_string());
+    workspace.restore_network("");
+    start_nodes(&workspace, &list_roles(0));
+    wait_until_healthy(&workspace);
+    assert_kept(&workspace, "kept");
 }

@@ -1,13 +1,17 @@
 //! The log of an archive with its objects in a directory.
 
+mod adoption;
+#[path = "../common/mod.rs"]
 mod common;
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use common::*;
 use hinterland_storage::*;
+use hinterland_types::testing::Fixture;
 use hinterland_types::*;
 use tempfile::TempDir;
 
@@ -79,15 +83,29 @@ impl Archive {
 
 /// `trade_count` also distinguishes branches.
 fn create_chain(block_count: u64, trade_count: u32) -> Vec<FinalizedBlock> {
-    let mut parent_id = BlockId::ZERO;
+    create_branch(&FIXTURE, BlockId::ZERO, 1..=block_count, trade_count)
+}
+
+/// Returns a chain whose first block links to genesis.
+fn create_linked_chain(block_count: u64) -> Vec<FinalizedBlock> {
+    create_branch(&FIXTURE, FIXTURE.chain.genesis_block().id, 1..=block_count, 1)
+}
+
+fn create_branch(
+    fixture: &Fixture,
+    mut parent_id: BlockId,
+    heights: RangeInclusive<u64>,
+    trade_count: u32,
+) -> Vec<FinalizedBlock> {
     let create_child = |height| {
         let FinalizedBlock { block, results, .. } = create_finalized(height, trade_count);
-        let header = BlockHeader { parent_id, ..block.header().clone() };
+        let header =
+            BlockHeader { parent_id, epoch: fixture.chain.epoch(), ..block.header().clone() };
         let block = FIXTURE.sign_block(header, block.batches().to_vec());
         parent_id = block.id();
-        FinalizedBlock { proof: FIXTURE.prove_finality(&block), block, results }
+        FinalizedBlock { proof: fixture.prove_finality(&block), block, results }
     };
-    (1..=block_count).map(create_child).collect()
+    heights.map(create_child).collect()
 }
 
 fn list_packs(store_directory: &TempDir) -> Vec<PathBuf> {
@@ -96,12 +114,33 @@ fn list_packs(store_directory: &TempDir) -> Vec<PathBuf> {
 
 fn copy_directory(source: &Path) -> TempDir {
     let copy = create_directory();
+    copy_files(source, copy.path());
+    copy
+}
+
+/// Deletes nothing in `destination`.
+fn copy_files(source: &Path, destination: &Path) {
     for path in list_files_recursively(source) {
-        let target = copy.path().join(path.strip_prefix(source).unwrap());
+        let target = destination.join(path.strip_prefix(source).unwrap());
         fs::create_dir_all(target.parent().unwrap()).unwrap();
         fs::copy(path, target).unwrap();
     }
-    copy
+}
+
+fn remove_objects(store_directory: &TempDir, directory: &str) {
+    fs::remove_dir_all(store_directory.path().join("archive").join(directory)).unwrap();
+}
+
+/// Returns the heights of `blocks` that a report from an empty data directory cannot read.
+fn inspect_store(store_directory: &TempDir, blocks: &[FinalizedBlock]) -> Vec<u64> {
+    let (data_directory, names) =
+        (create_directory(), list_files_recursively(store_directory.path()));
+    let client = create_client(store_directory);
+    let objects = inspect_objects(client, data_directory.path(), &FIXTURE.chain, Epoch(0)).unwrap();
+    let heights =
+        Archive::open_mounted(&data_directory, objects.into()).list_unreadable_heights(blocks);
+    assert_eq!(list_files_recursively(store_directory.path()), names);
+    heights
 }
 
 #[test]
@@ -360,8 +399,7 @@ fn abandoned_blocks_leave_the_manifest_but_not_the_store() {
     Archive::open(&create_directory(), &store_directory).archive_blocks(&chain, 3);
     let restored = FIXTURE.restore(chain[3].block.to_ref(), Epoch(100)).chain;
     let data_directory = create_directory();
-    let mut objects = mount_directory(&data_directory, &store_directory, &restored);
-    objects.set_aside_abandoned_blocks(data_directory.path(), &restored).unwrap();
+    let objects = mount_directory(&data_directory, &store_directory, &restored);
     Archive::open_mounted(&data_directory, objects.into()).upload_blocks();
     // The removal is durable, so a start without the certificate agrees.
     let empty_directory = create_directory();
