@@ -2,6 +2,7 @@
 
 mod hosts;
 mod members;
+mod property;
 pub mod support;
 
 use std::fs;

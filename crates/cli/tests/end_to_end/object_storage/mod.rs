@@ -1,6 +1,6 @@
 //! Archives whose history is in a bucket of a real S3-compatible server, or in a directory.
 
-mod server;
+pub mod server;
 
 use std::fs;
 use std::path::PathBuf;
@@ -76,7 +76,7 @@ impl Workspace {
         fs::create_dir(&directory).unwrap();
     }
 
-    fn set_object_store(&self, archive: &str, store: ObjectStoreConfig) {
+    pub fn set_object_store(&self, archive: &str, store: ObjectStoreConfig) {
         let mut config = self.load_config(archive);
         config.history.object_store = Some(store);
         config.save(&self.get_node(archive).config_file).unwrap();

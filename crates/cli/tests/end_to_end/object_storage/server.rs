@@ -1,10 +1,13 @@
 //! A SeaweedFS server on loopback addresses, with the S3 interface over HTTP and HTTPS.
 
 use std::fs::{self, File};
-use std::net::SocketAddr;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::LazyLock;
+use std::thread;
+use std::time::Duration;
 
 use hinterland_devnet::{Signal, reserve_addresses};
 use hinterland_node::ObjectStoreConfig;
@@ -94,6 +97,32 @@ impl ObjectServer {
 
     pub fn get_http_endpoint(&self) -> String {
         format!("http://{}", self.addresses[0])
+    }
+
+    /// Returns an HTTP endpoint at which each request arrives `delay_ms` later.
+    pub fn spawn_delaying_proxy(&self, delay_ms: u64) -> String {
+        let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.addresses[0]);
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let forward_bytes = |mut source: TcpStream, mut sink: TcpStream, delay| -> io::Result<()> {
+            let mut buffer = vec![0; 1 << 20];
+            sink.set_nodelay(true)?;
+            while let Ok(length @ 1..) = source.read(&mut buffer) {
+                thread::sleep(delay);
+                sink.write_all(&buffer[..length])?;
+            }
+            sink.shutdown(Shutdown::Both)
+        };
+        thread::spawn(move || {
+            for client in listener.incoming() {
+                let (client, server) = (client?, TcpStream::connect(address)?);
+                let (request_source, request_sink) = (client.try_clone()?, server.try_clone()?);
+                let delay = Duration::from_millis(delay_ms);
+                thread::spawn(move || forward_bytes(request_source, request_sink, delay));
+                thread::spawn(move || forward_bytes(server, client, Duration::ZERO));
+            }
+            io::Result::Ok(())
+        });
+        endpoint
     }
 
     pub fn send_signal(&self, signal: Signal) {
