@@ -285,7 +285,8 @@ impl TableBuilder<'_> {
         let is_complete = self.trailer_count <= MAX_TRAILER_ROWS && self.truncation.is_none();
         if is_complete && self.options.table.expected_row_count.is_none() {
             for count in &self.control_counts {
-                count.check_counts(rows.len(), self.trailer_count)?;
+                // A comment that counts is no trailer row, and may count itself.
+                count.check_counts(rows.len(), self.trailer_count.max(1))?;
             }
         }
         // If every trade starts with the mark, it may be part of the first cell.

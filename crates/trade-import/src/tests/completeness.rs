@@ -191,7 +191,7 @@ fn control_record_that_counts_other_rows_is_refused_unless_the_count_is_confirme
             assert_eq!(parse_in_utc(text, table).map(|trades| trades.len()), Ok(2));
         }
     }
-    assert_refused(&create_file("# Record count: {}", "7"), "a control record with the count 7,");
+    assert_refused(&create_file("# Record count: {}", "3"), "a control record with the count 3,");
     let large_file = format!("{HEADER}\n{}Record count: 1,500\n", format!("{ROW}\n").repeat(1_500));
     assert!(parse_file(large_file, &ReadOptions::default()).is_ok());
     for note in [
