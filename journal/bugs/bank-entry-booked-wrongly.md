@@ -16,7 +16,10 @@ Testers (models) found both with ordinary statements.
 - every entry of a statement whose entries do not add up to its balances.
 
 **A wrong first design.** It required each payout to equal its obligation. The guide for restores then failed: the first repeated cycle takes the trades of all abandoned days, so the bank's payouts are
-smaller than the obligation, and those of the second day quote an obligation that no longer exists. A payment that the bank booked before such a cycle was closed may therefore be partial, and pays the oldest obligation.
+smaller than the obligation, and those of the second day quote an obligation that no longer exists.
+
+**A wrong second design** allowed a partial debit if the bank had booked it no later than the day on which a cycle after a restore was closed. A further tester showed that this describes every
+ordinary cycle of a chain that was ever restored, where a charge was booked as the payout again. Dates cannot tell the two apart. Now a member's debits may be partial only if together they equal its unpaid payouts.
 
 **Also fixed.** A spreadsheet removed the leading zeros of a reference in `unmatched.csv`, so the payment was recorded under another key. Such a cell now starts with an apostrophe, which the reader removes.
 

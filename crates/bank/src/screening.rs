@@ -14,18 +14,21 @@ pub struct PaymentScreen {
     /// Each participant's obligations, oldest first.
     obligations: HashMap<Name, Vec<ObligationReport>>,
     /// The cycles that were closed after a restore.
-    restored_cycles: HashMap<Name, Cycle>,
+    restored_cycles: HashSet<Name>,
+    /// The participants whose new debits of those cycles add up to their unpaid payouts, so none is a charge.
+    reconciled_participants: HashSet<Name>,
     /// The payments that have passed, by each of their references.
     proposed: HashMap<String, PaymentRow>,
 }
 
 impl PaymentScreen {
     /// `obligations` are all unpaid ones, and all of the quoted cycles. No restore has abandoned a
-    /// block up to `kept_height`.
+    /// block up to `kept_height`. `new_rows` are the import's payments that the ledger lacks.
     pub fn new(
         mut obligations: Vec<ObligationReport>,
         cycles: &[Cycle],
         kept_height: Option<Height>,
+        new_rows: &[&PaymentRow],
     ) -> Self {
         obligations.sort_by_key(|report| report.obligation.cycle_number);
         let (mut by_participant, mut keys) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
@@ -37,8 +40,15 @@ impl PaymentScreen {
         }
         let restored =
             cycles.iter().filter(|cycle| kept_height.is_some_and(|height| cycle.height > height));
-        let restored_cycles = restored.map(|&cycle| (cycle.cycle, cycle)).collect();
-        Self { obligations: by_participant, restored_cycles, proposed: HashMap::new() }
+        let restored_cycles = HashSet::from_iter(restored.map(|cycle| cycle.cycle));
+        let reconciled_participants =
+            list_reconciled_participants(&by_participant, &restored_cycles, new_rows);
+        Self {
+            obligations: by_participant,
+            restored_cycles,
+            reconciled_participants,
+            proposed: HashMap::new(),
+        }
     }
 
     /// `recorded` is the ledger's payment with a reference of this one, and whether this one repeats it.
@@ -89,10 +99,9 @@ impl PaymentScreen {
         let PaymentRow { participant, direction, amount, .. } = *row;
         let quoted_cycle = row.cycle.expect("a matched payment has a cycle");
         // The bank may have booked it for the abandoned cycle with that id, whose amounts were others.
-        let is_from_abandoned_cycle =
-            self.restored_cycles.get(&quoted_cycle).is_some_and(|cycle| {
-                row.booking_date.is_none_or(|date| date.start() <= cycle.block_time.0)
-            });
+        let is_from_abandoned_cycle = self.restored_cycles.contains(&quoted_cycle)
+            && (direction == PaymentDirection::FromParticipant
+                || self.reconciled_participants.contains(&participant));
         let reports = self.obligations.entry(participant).or_default();
         let quoted = reports.iter().position(|report| report.obligation.cycle == quoted_cycle);
         let has_room = |report: &ObligationReport| {
@@ -126,6 +135,36 @@ impl PaymentScreen {
         row.cycle = Some(cycle);
         Ok(())
     }
+}
+
+fn list_reconciled_participants(
+    obligations: &HashMap<Name, Vec<ObligationReport>>,
+    restored_cycles: &HashSet<Name>,
+    new_rows: &[&PaymentRow],
+) -> HashSet<Name> {
+    let (mut debits, mut references) =
+        (HashMap::<Name, (i128, HashSet<Name>)>::new(), HashSet::new());
+    for row in new_rows.iter().filter(|row| row.direction == PaymentDirection::ToParticipant) {
+        let keys =
+            row.iter_references().map(|reference| normalize_payment_reference(reference.as_str()));
+        let repetition_count = keys.filter(|key| !references.insert(key.clone())).count();
+        if let Some(cycle) =
+            row.cycle.filter(|cycle| repetition_count == 0 && restored_cycles.contains(cycle))
+        {
+            let (total, cycles) = debits.entry(row.participant).or_default();
+            *total += row.amount.0;
+            cycles.insert(cycle);
+        }
+    }
+    debits.retain(|participant, (total, cycles)| {
+        let obligations =
+            obligations.get(participant).into_iter().flatten().map(|report| report.obligation);
+        let payouts = obligations.filter(|o| {
+            o.direction == PaymentDirection::ToParticipant && cycles.contains(&o.cycle)
+        });
+        payouts.map(|payout| payout.get_unpaid_amount().0).sum::<i128>() == *total
+    });
+    debits.into_keys().collect()
 }
 
 fn describe_row(row: &PaymentRow) -> String {

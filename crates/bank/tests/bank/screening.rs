@@ -5,14 +5,18 @@ use super::statements::{create_entry, create_remittance, match_transactions, wra
 use super::*;
 
 /// Returns the screen of books in which `utility-001` has one obligation of 10.
-fn create_screen(direction: PaymentDirection, kept_height: Option<Height>) -> PaymentScreen {
+fn create_screen(
+    direction: PaymentDirection,
+    kept_height: Option<Height>,
+    new_rows: &[&PaymentRow],
+) -> PaymentScreen {
     let Cycle { cycle, cycle_number, value_date, .. } = create_cycle();
     let [amount, paid_amount] = ["10", "0"].map(parse_amount);
     let obligation = Obligation { cycle, cycle_number, value_date, direction, amount, paid_amount };
     let (participant, reference) = (get_utility_name(1), get_reference(1));
     let report =
         ObligationReport { participant, obligation, status: obligation.get_status(), reference };
-    PaymentScreen::new(vec![report], &[create_cycle()], kept_height)
+    PaymentScreen::new(vec![report], &[create_cycle()], kept_height, new_rows)
 }
 
 fn create_payment(indicator: &str, amount: &str, reference: &str) -> MatchedTransaction {
@@ -28,7 +32,7 @@ fn assert_unmatched(result: Result<PaymentRow, UnmatchedTransaction>, expected: 
 
 #[test]
 fn payments_of_one_import_never_exceed_their_obligation() {
-    let mut screen = create_screen(FromParticipant, None);
+    let mut screen = create_screen(FromParticipant, None, &[]);
     let mut check = |indicator, amount, reference| {
         screen.check_payment(create_payment(indicator, amount, reference), None)
     };
@@ -42,18 +46,30 @@ fn payments_of_one_import_never_exceed_their_obligation() {
 }
 
 #[test]
-fn debit_below_the_payout_may_be_a_charge_unless_a_restore_has_changed_the_cycle() {
-    let charge = || create_payment("DBIT", "0.25", "B1");
-    let mut screen = create_screen(ToParticipant, Some(create_cycle().height));
-    assert_unmatched(screen.check_payment(charge(), None), "it may be a charge");
-    screen.check_payment(create_payment("DBIT", "10", "B2"), None).unwrap();
-    create_screen(ToParticipant, Some(Height(1))).check_payment(charge(), None).unwrap();
+fn debit_below_the_payout_may_be_a_charge_unless_the_debits_of_a_repeated_cycle_add_up() {
+    let list_verdicts = |kept_height, debits: &[(&str, &str)]| {
+        let payments = Vec::from_iter(
+            debits.iter().map(|(amount, reference)| create_payment("DBIT", amount, reference)),
+        );
+        let rows = Vec::from_iter(payments.iter().map(|payment| &payment.row));
+        let mut screen = create_screen(ToParticipant, Some(kept_height), &rows);
+        Vec::from_iter(
+            payments.into_iter().map(|payment| screen.check_payment(payment, None).is_ok()),
+        )
+    };
+    let (after_cycle, before_cycle) = (create_cycle().height, Height(1));
+    for kept_height in [after_cycle, before_cycle] {
+        assert_eq!(list_verdicts(kept_height, &[("0.25", "B1"), ("10", "B2")]), [false, true]);
+    }
+    let parts = [("3", "B1"), ("7", "B2"), ("3", "B1")];
+    assert_eq!(list_verdicts(after_cycle, &parts), [false; 3]);
+    assert_eq!(list_verdicts(before_cycle, &parts), [true; 3]);
 }
 
 #[test]
 fn recorded_payment_is_a_repetition_and_no_excess() {
     let payment = || create_payment("CRDT", "10", "B1");
-    let (mut screen, earlier) = (create_screen(FromParticipant, None), payment().row);
+    let (mut screen, earlier) = (create_screen(FromParticipant, None, &[]), payment().row);
     screen.check_payment(create_payment("CRDT", "10", "B2"), None).unwrap();
     screen.check_payment(payment(), Some((&earlier, true))).unwrap();
     assert_unmatched(

@@ -9,7 +9,7 @@ use hinterland_client::HouseBooks;
 use hinterland_provisioning::files::{SECRET_MODE, create_json, create_private_directory};
 use hinterland_provisioning::output_file::OutputTarget;
 use hinterland_trade_import::read_trade_bytes;
-use hinterland_types::PaymentRow;
+use hinterland_types::{ObligationReport, PaymentRow};
 
 use super::transaction::{PaymentOptions, create_transaction, describe_payments};
 use crate::session::{Session, SessionArgs};
@@ -61,10 +61,16 @@ pub fn run(Args { session, house_iban, output, payments, files }: Args) -> Resul
     let matched = Vec::from_iter(
         results.iter().filter_map(|(_, result)| Some(result.as_ref().ok()?.row.clone())),
     );
-    let mut screen = create_screen(&session, &books, &matched)?;
+    let obligations = list_obligations(&session, &books, &matched)?;
     // A payment that is recorded after the read of the books counts as a repetition, and not as an excess.
-    let mut recorded =
-        session.runtime.block_on(session.reader.find_recorded_payments(&matched))?.into_iter();
+    let recorded = session.runtime.block_on(session.reader.find_recorded_payments(&matched))?;
+    let new_rows = Vec::from_iter(
+        matched.iter().zip(&recorded).filter_map(|(row, entry)| entry.is_none().then_some(row)),
+    );
+    let kept_height =
+        session.reader.chain().iter_restores().map(|restore| restore.common_height).min();
+    let mut screen = PaymentScreen::new(obligations, &books.cycles, kept_height, &new_rows);
+    let mut recorded = recorded.into_iter();
     let (mut rows, mut unmatched) = (Vec::new(), Vec::new());
     for (path, result) in results {
         let result = result.and_then(|matched| {
@@ -93,17 +99,16 @@ pub fn run(Args { session, house_iban, output, payments, files }: Args) -> Resul
     print_line(format_args!("{}: {} unmatched entries", unmatched_path.display(), unmatched.len()))
 }
 
-fn create_screen(
+/// Lists the unpaid obligations, and all of the cycles that `rows` quote.
+fn list_obligations(
     session: &Session,
     books: &HouseBooks,
     rows: &[PaymentRow],
-) -> Result<PaymentScreen> {
+) -> Result<Vec<ObligationReport>> {
     let mut obligations = books.unpaid_obligations.clone();
     for cycle in BTreeSet::from_iter(rows.iter().filter_map(|row| row.cycle)) {
         let report = session.runtime.block_on(session.reader.find_cycle(cycle))?.value;
         obligations.extend(report.into_iter().flat_map(|report| report.obligations));
     }
-    let kept_height =
-        session.reader.chain().iter_restores().map(|restore| restore.common_height).min();
-    Ok(PaymentScreen::new(obligations, &books.cycles, kept_height))
+    Ok(obligations)
 }
