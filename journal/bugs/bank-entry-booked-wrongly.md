@@ -11,6 +11,7 @@ Testers (models) found both with ordinary statements.
 
 - a repeated reference within a statement, which gets a suffix under which it can be recorded;
 - the reference of a recorded payment with another member, amount or booking date;
+- a payment whose record has been reversed, which the first version called `already recorded`, as a further tester found;
 - a charge or a return by its `BkTxCd`, and a debit that differs from the payout, because many banks send only their own codes;
 - a row that exceeds what is unpaid, or has the other direction;
 - every entry of a statement whose entries do not add up to its balances.

@@ -22,3 +22,12 @@ The guide now repeats what allows trading first, and what restricts it after the
 **Cost.** The directory needs a backup, and operators who share the work must share it.
 
 **Tests.** `no_further_order_and_no_restore_repeats_a_payout`, and the guide `reconcile-after-a-restore.md`.
+
+The tester's script imported the statements one at a time. The guide now imports them together, so that a member's debits add up, and the script needs this change:
+
+```diff
+-    for statement in statements:
+-        import_bank_file(devnet, statement)
++    second_report = re.search(r"<Stmt>.*</Stmt>", statements[1], re.S)[0]
++    import_bank_file(devnet, statements[0].replace("</Stmt>", "</Stmt>" + second_report))
+```

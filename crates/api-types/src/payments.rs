@@ -30,4 +30,5 @@ pub struct RecordedPayment {
     pub payment: PaymentRow,
     /// Whether the row describes this payment, apart from its cycle.
     pub is_repetition: bool,
+    pub is_reversed: bool,
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use hinterland_api_types::RecordedPayment;
 use hinterland_types::{
     Amount, Cycle, Height, Name, ObligationReport, PaymentDirection, PaymentRow,
     normalize_payment_reference,
@@ -51,21 +52,25 @@ impl PaymentScreen {
         }
     }
 
-    /// `recorded` is the ledger's payment with a reference of this one, and whether this one repeats it.
+    /// `recorded` is the ledger's payment with a reference of this one.
     pub fn check_payment(
         &mut self,
         MatchedTransaction { transaction, mut row }: MatchedTransaction,
-        recorded: Option<(&PaymentRow, bool)>,
+        recorded: Option<&RecordedPayment>,
     ) -> Result<PaymentRow, UnmatchedTransaction> {
         let result = match recorded {
-            Some((earlier, true)) if earlier.cycle == row.cycle => Ok(()),
-            Some((earlier, true)) => {
-                Err(format!("it is already recorded as {}", describe_row(earlier)))
-            }
-            Some((earlier, false)) => Err(format!(
+            Some(RecordedPayment { payment, is_repetition: false, .. }) => Err(format!(
                 "its reference is that of {}; record it with a suffix if it is a further payment",
-                describe_row(earlier)
+                describe_row(payment)
             )),
+            Some(RecordedPayment { payment, is_reversed: true, .. }) => Err(format!(
+                "{} has been reversed; record it with a suffix, unless that is done or the bank has returned it",
+                describe_row(payment)
+            )),
+            Some(RecordedPayment { payment, .. }) if payment.cycle == row.cycle => Ok(()),
+            Some(RecordedPayment { payment, .. }) => {
+                Err(format!("it is already recorded as {}", describe_row(payment)))
+            }
             None => self.check_new_payment(&mut row),
         };
         match result {

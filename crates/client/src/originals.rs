@@ -120,6 +120,8 @@ impl OriginalFetcher {
         let settlements = Vec::from_iter(settled.iter().map(|(queued, answer)| {
             (self.reader.select_party(&queued.trade), answer.result().location())
         }));
+        // A feed that is catching up may have resolved the submission with a block from before its call.
+        let min_height = min_height.max(self.reader.refresh_height().await);
         let cache = loop {
             let mut cache = self.cancellation_cache.lock().await;
             match cache.refresh_parties(&self.reader, settlements.clone(), min_height).await {

@@ -250,10 +250,12 @@ impl LedgerView {
         PaymentDraft::new(&self.state.payments).find_similar(&records, terms, reference)
     }
 
-    /// Returns a stored row that has a reference of `row`, and whether `row` repeats it apart from the cycle.
-    /// It finds no payment from before rules version 4.
-    pub fn find_recorded_payment(&self, row: &PaymentRow) -> Option<(PaymentRow, bool)> {
+    /// Returns a stored row that has a reference of `row`, whether `row` repeats it apart from the cycle,
+    /// and whether it is reversed. It finds no payment from before rules version 4.
+    pub fn find_recorded_payment(&self, row: &PaymentRow) -> Option<(PaymentRow, bool, bool)> {
         let payments = PaymentDraft::new(&self.state.payments);
-        payments.find_recorded(row).map(|(entry, is_repetition)| (entry.row.clone(), is_repetition))
+        payments
+            .find_recorded(row)
+            .map(|(entry, is_repetition)| (entry.row.clone(), is_repetition, entry.is_reversed))
     }
 }

@@ -34,8 +34,8 @@ pub async fn look_up_payments(
     payments.iter().try_for_each(|row| row.check_values()).map_err(create_body_error)?;
     let view = caller.get_readable_view(&state, query.min_height).await?;
     let payments = payments.iter().map(|row| {
-        let (payment, is_repetition) = view.find_recorded_payment(row)?;
-        Some(RecordedPayment { payment, is_repetition })
+        let (payment, is_repetition, is_reversed) = view.find_recorded_payment(row)?;
+        Some(RecordedPayment { payment, is_repetition, is_reversed })
     });
     Ok(Json(PaymentLookupResponse { height: view.block().height, payments: payments.collect() }))
 }

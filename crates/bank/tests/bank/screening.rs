@@ -1,3 +1,4 @@
+use hinterland_api_types::RecordedPayment;
 use hinterland_bank::*;
 use hinterland_types::PaymentDirection::{FromParticipant, ToParticipant};
 
@@ -71,14 +72,17 @@ fn recorded_payment_is_a_repetition_and_no_excess() {
     let payment = || create_payment("CRDT", "10", "B1");
     let (mut screen, earlier) = (create_screen(FromParticipant, None, &[]), payment().row);
     screen.check_payment(create_payment("CRDT", "10", "B2"), None).unwrap();
-    screen.check_payment(payment(), Some((&earlier, true))).unwrap();
-    assert_unmatched(
-        screen.check_payment(payment(), Some((&earlier, false))),
-        "record it with a suffix",
-    );
-    let without_cycle = PaymentRow { cycle: None, ..earlier };
-    assert_unmatched(
-        screen.check_payment(payment(), Some((&without_cycle, true))),
-        "already recorded",
-    );
+    let mut check = |earlier: &PaymentRow, is_repetition, is_reversed| {
+        screen.check_payment(
+            payment(),
+            Some(&RecordedPayment { payment: earlier.clone(), is_repetition, is_reversed }),
+        )
+    };
+    check(&earlier, true, false).unwrap();
+    assert_unmatched(check(&earlier, false, false), "record it with a suffix if it is a further");
+    let without_cycle = PaymentRow { cycle: None, ..earlier.clone() };
+    assert_unmatched(check(&without_cycle, true, false), "already recorded");
+    for row in [&earlier, &without_cycle] {
+        assert_unmatched(check(row, true, true), "has been reversed");
+    }
 }

@@ -75,10 +75,7 @@ pub fn run(Args { session, house_iban, output, payments, files }: Args) -> Resul
     for (path, result) in results {
         let result = result.and_then(|matched| {
             let recorded = recorded.next().flatten();
-            screen.check_payment(
-                matched,
-                recorded.as_ref().map(|entry| (&entry.payment, entry.is_repetition)),
-            )
+            screen.check_payment(matched, recorded.as_ref())
         });
         match result {
             Ok(row) => rows.push(row),

@@ -21,7 +21,7 @@ const PROXIED_BUYER: &str =
     "--genesis proxied.json --as utility-000 --key net/keys/utility-000.secret.json";
 
 /// Writes `proxied.json`, whose endpoints close a connection unless `allows_request` holds.
-fn start_proxies(
+pub fn start_proxies(
     workspace: &Workspace,
     allows_request: impl Fn(&str) -> bool + Send + Sync + 'static,
 ) {

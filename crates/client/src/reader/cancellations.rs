@@ -107,7 +107,7 @@ impl ChainReader {
         Ok(Verified { height, value: value.0 })
     }
 
-    /// `None` proves that the trade of `receipt` is not cancelled at the verified height.
+    /// `None` proves that the trade of `receipt` is not cancelled at the current height.
     pub async fn find_cancellation(
         &self,
         receipt: &Receipt,
@@ -123,16 +123,29 @@ impl ChainReader {
         self.credentials().get_name().filter(|&name| name == trade.seller).unwrap_or(trade.buyer)
     }
 
-    /// Returns the cancellations, up to the verified height, of at least those `settlements` that have
+    /// Returns the cancellations, up to the current height, of at least those `settlements` that have
     /// one. Each is a party and the location of its result. It needs one request, and one per party
     /// only if a block after the party's first result has cancelled any trade.
     pub async fn find_cancellations(
         &self,
         settlements: impl IntoIterator<Item = (Name, ResultLocation)>,
     ) -> Result<HashMap<ResultLocation, Cancellation>, ReadError> {
-        let mut cache = CancellationCache::default();
-        cache.refresh_parties(self, settlements, self.get_verified_height()).await?;
+        let (mut cache, settlements) = (CancellationCache::default(), Vec::from_iter(settlements));
+        if !settlements.is_empty() {
+            cache.refresh_parties(self, settlements, self.select_min_height().await?).await?;
+        }
         Ok(cache.cancellations)
+    }
+
+    /// Returns the latest block, up to at least the verified height, that has cancelled anyone's trade. It
+    /// reads the book of `participant`.
+    pub async fn find_last_cancellation_height(
+        &self,
+        participant: Name,
+    ) -> Result<Verified<Height>, ReadError> {
+        let Verified { height, value } =
+            self.read_cancellations(participant, self.get_verified_height()).await?;
+        Ok(Verified { height, value: value.1 })
     }
 
     /// Like [`ChainReader::read_settled_trades`], with each block's time, and with the cancellations

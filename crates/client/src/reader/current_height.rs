@@ -96,6 +96,15 @@ impl ChainReader {
         self.0.has_min_height.load(Ordering::Acquire)
     }
 
+    /// Returns a height that no block exceeds which is final now, because a slot has at most one block.
+    /// It needs no request, so it also holds while the reader is cut off.
+    pub fn compute_max_height(&self) -> Height {
+        let block_time = Timestamp(self.0.latest_block_time_ms.load(Ordering::Relaxed));
+        let now = Timestamp::now().max(Timestamp(0) + self.read_clock().estimate);
+        let [last_slot, slot] = [block_time, now].map(|time| self.chain().get_slot_at(time).0);
+        Height(self.get_verified_height().0 + slot.saturating_sub(last_slot))
+    }
+
     /// Returns the `min_height` of a read of current state.
     pub(crate) async fn select_min_height(&self) -> Result<Height, ReadError> {
         if self.has_min_height() {

@@ -204,13 +204,13 @@ impl<'a> ResultSearch<'a> {
     }
 
     fn record_results(&self, results: Arc<VerifiedResults>) {
-        let height = results.header().height;
         for (query, latest) in self.queries.iter().zip(&mut self.lock_progress().results) {
-            let index = results.results().iter().position(|r| query.matches_result(r.as_result()));
-            if let Some(index) = index
-                && latest.as_ref().is_none_or(|latest| latest.height() < height)
+            let index = results.results().iter().rposition(|r| query.matches_result(r.as_result()));
+            // One block can expire an identity's terms and settle its next ones.
+            if let Some(result) = index.map(|index| ResultHandle::new(results.clone(), index))
+                && latest.as_ref().is_none_or(|latest| latest.location() < result.location())
             {
-                *latest = Some(ResultHandle::new(results.clone(), index));
+                *latest = Some(result);
             }
         }
     }
@@ -220,7 +220,9 @@ impl<'a> ResultSearch<'a> {
     async fn scan_feed(&self) -> Option<()> {
         let &Credentials::Key { name, .. } = self.reader.credentials() else { return None };
         let admission_height = self.reader.get_directory().find_participant(name)?.admission_height;
-        if self.queries[0].select_party(name) != name {
+        // A feed lacks the other party's withdrawal, which may be the latest result of an identity.
+        let needs_both_parties = self.queries.iter().any(|query| query.delivery_start.is_none());
+        if needs_both_parties || self.queries[0].select_party(name) != name {
             return None;
         }
         sleep(FEED_DELAY).await;
@@ -266,3 +268,6 @@ impl<'a> ResultSearch<'a> {
 fn is_forbidden(error: &NodeError) -> bool {
     matches!(error, NodeError::Refused(response) if response.code == ErrorCode::Forbidden)
 }
+
+#[cfg(test)]
+mod tests;

@@ -65,7 +65,8 @@ struct OldResults {
 impl OldResults {
     fn insert_receipt(&mut self, node: NodeId, receipt: Box<Receipt>) {
         self.nodes.insert(node);
-        if self.latest.as_ref().is_none_or(|latest| latest.height < receipt.height) {
+        let get_position = |receipt: &Receipt| (receipt.height, receipt.leaf_index);
+        if self.latest.as_ref().is_none_or(|latest| get_position(latest) < get_position(&receipt)) {
             self.latest = Some(receipt);
         }
     }
@@ -104,7 +105,7 @@ impl ChainReader {
     /// Returns `Final` for a cancelled trade too.
     async fn find_latest_result(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
         let min_height = self.refresh_height().await;
-        // A retained result is the latest at any height.
+        // A retained result is the latest at any height. Its cancellation needs the current one.
         if !self.has_min_height()
             && let Ok(TradeLookup::Final(receipt)) = self.query_trade(identity, min_height).await
             && self.is_retained(&receipt.trade)

@@ -87,12 +87,19 @@ async fn without_a_quorum_only_a_reader_with_a_height_reads_current_state() {
     [2, 3].into_iter().for_each(|index| cluster.kill_node(get_validator(index)));
     assert_first_read_fails(&cluster, cluster.options.clone()).await;
 
-    let lookup = create_reader(&cluster).find_trade(&cluster.create_trade("a").to_identity()).await;
-    assert!(matches!(lookup, Ok(TradeLookup::Final(_))), "{lookup:?}");
+    // The validators that do not answer may have a cancellation.
+    let identity = cluster.create_trade("a").to_identity();
+    let options = ClientOptions { read_timeout: Duration::from_secs(5), ..cluster.options.clone() };
+    let reader =
+        ChainReader::new(cluster.fixture.chain.clone(), create_credentials(&cluster), &options);
+    let error = reader.unwrap().find_trade(&identity).await.unwrap_err();
+    assert!(error.reason.contains("the current height is unknown"), "{error}");
     let resumed = create_reader(&cluster);
     resumed.set_min_height(cluster.get_height());
     for reader in [synchronized, resumed] {
         assert_eq!(wait_for(reader.get_account(name)).await.unwrap().height, cluster.get_height());
+        let lookup = reader.find_trade(&identity).await;
+        assert!(matches!(lookup, Ok(TradeLookup::Final(_))), "{lookup:?}");
     }
 }
 

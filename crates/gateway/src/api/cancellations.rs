@@ -78,7 +78,7 @@ async fn find_cancellations(
     })
 }
 
-/// `start_height` is the verified height at the start of the request. A later result needs no read.
+/// No block above `start_height` was final at the start of the request, so a later result needs no read.
 pub async fn mark_cancelled_submissions(
     state: &GatewayState,
     start_height: Height,

@@ -63,7 +63,7 @@ pub async fn list_submissions(
         return Err(ErrorCode::InvalidRequest.with_message(message));
     }
     let outbox = state.get_outbox()?;
-    let start_height = state.reader.get_verified_height();
+    let start_height = state.reader.compute_max_height();
     let read = outbox.read_store(move |s| s.list_submissions(after_id.unwrap_or(0), status, limit));
     let mut submissions = read.await?;
     mark_cancelled_submissions(&state, start_height, &mut submissions).await?;
@@ -81,7 +81,7 @@ pub async fn get_submission(
     Query(WaitParameters { wait, timeout_s }): Query<WaitParameters>,
 ) -> ApiResult<Json<Submission>> {
     let wait = create_wait(wait.unwrap_or(WaitCondition::Accepted), timeout_s)?;
-    let start_height = state.reader.get_verified_height();
+    let start_height = state.reader.compute_max_height();
     let mut submission = state.get_outbox()?.wait_for_submission(id, wait).await?;
     mark_cancelled_submissions(&state, start_height, submission.as_mut_slice()).await?;
     let create_error = || ErrorCode::NotFound.with_message(format!("submission {id} is unknown"));

@@ -74,8 +74,7 @@ pub async fn get_trade(
         Some(outbox) => outbox.read_store(move |store| store.list_history(&identity)).await?,
         None => Vec::new(),
     };
-    let verified_height = state.reader.get_verified_height();
-    mark_cancelled_submissions(&state, verified_height, &mut submissions).await?;
+    mark_cancelled_submissions(&state, state.reader.compute_max_height(), &mut submissions).await?;
     Ok(Json(TradeResponse { status, height, trade, submissions }))
 }
 

@@ -239,7 +239,7 @@ async fn accept_trades(
         result.map_err(|message| ErrorCode::InvalidRequest.with_message(message))?;
     }
     let options = RequestOptions { allow_id_reuse: allow_id_reuse == Some(true), idempotency_key };
-    let start_height = state.reader.get_verified_height();
+    let start_height = state.reader.compute_max_height();
     let mut submissions = outbox.accept_trades(trades, intent, options, wait).await?;
     mark_cancelled_submissions(state, start_height, &mut submissions).await?;
     let has_open = submissions.iter().any(|submission| submission.status.is_open());

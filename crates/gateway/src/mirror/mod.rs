@@ -149,10 +149,15 @@ impl Mirror {
             tables::open_tables(&mut database, self.reader.chain().id(), self.member).await?;
         self.status.lock().height = Some(cursor.height);
         let cursor = self.undo_abandoned_blocks(&mut database, cursor).await?;
+        let has_foreign_trade = match self.scope {
+            Scope::Participant(name) => tables::has_foreign_trade(&mut database, name).await?,
+            Scope::AllParticipants => false,
+        };
+        let cancellations = PrincipalCancellations::new(has_foreign_trade);
         // One step is written while the next is read.
         let (sender, mut steps) = mpsc::channel(1);
         let mut reads = tokio::task::JoinSet::new();
-        reads.spawn(read_steps(self.reader.clone(), self.scope, cursor, sender));
+        reads.spawn(read_steps(self.reader.clone(), self.scope, cursor, cancellations, sender));
         while let Some((writes, height)) = steps.recv().await {
             database
                 .apply_writes(&writes)
@@ -185,9 +190,9 @@ async fn read_steps(
     reader: ChainReader,
     scope: Scope,
     mut cursor: FeedCursor,
+    mut cancellations: PrincipalCancellations,
     steps: mpsc::Sender<(Writes, Height)>,
 ) -> Result<Infallible> {
-    let mut cancellations = PrincipalCancellations::default();
     loop {
         let permit = steps.reserve().await?;
         let append = source::read_page(&reader, scope, cursor, &mut cancellations).await?;

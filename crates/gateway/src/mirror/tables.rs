@@ -313,6 +313,12 @@ pub async fn list_results(
     rows.into_iter().map(parse_result).collect()
 }
 
+/// Returns whether `member` has confirmed a trade as an agent.
+pub async fn has_foreign_trade(database: &mut Database, member: Name) -> Result<bool> {
+    let source = "results WHERE buyer <> $1 AND seller <> $1 LIMIT 1";
+    Ok(!database.select_rows(&[Plain("height")], source, &[member.as_str()]).await?.is_empty())
+}
+
 /// Lists each cancelled result with the height that cancels it.
 pub async fn list_cancellations(database: &mut Database) -> Result<Vec<(ResultLocation, Height)>> {
     let columns = ["result_height", "leaf_index", "height"].map(Plain);

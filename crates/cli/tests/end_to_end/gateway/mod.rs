@@ -1,6 +1,7 @@
 //! `hinterland gateway` as a real process.
 
 mod api;
+mod cancellations;
 mod database_faults;
 mod databases;
 mod faults;

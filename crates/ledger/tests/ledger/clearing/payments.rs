@@ -113,7 +113,7 @@ fn payment_is_found_under_each_reference_and_a_repetition_adds_its_own() {
     assert_eq!(harness.get_balance(0), 2 * UNIT);
     let stored = create_bank_row("A", &["B", "C", "D"], Some(7));
     let other_cycle = create_row(0, FromParticipant, UNIT, "C", Some("c"));
-    assert_eq!(harness.get_view().find_recorded_payment(&other_cycle), Some((stored, true)));
+    assert_eq!(harness.get_view().find_recorded_payment(&other_cycle), Some((stored, true, false)));
     assert_eq!(harness.record_rows(&[other_cycle]), [DuplicateReference]);
     assert_eq!(harness.apply_action(create_payment(1, ToParticipant, 1, "D")), DuplicateReference);
     for (reference, expected) in [("D", Applied), ("A", AlreadyReversed)] {
