@@ -17,7 +17,7 @@ replacement by 2 is pending for a block, and the other party can match it. We fo
 | **One submission in flight per trade, and the latest intention first** | Chosen. The same rule runs in normal operation, so a restart and a restore only insert the open submissions |
 
 A correction that takes effect ends the earlier submissions locally, as `superseded` or `retracted`. That holds only while the ledger retains their results. After a long
-outage the identity may be free again although the earlier terms have settled, so such terms are sent, and get their own result.
+outage the identity may be free again although the earlier terms have settled, so such terms are sent, and get their own result. That was wrong under an extended gate, and they are now [looked up](order-of-requests.md).
 
 ## Batches of the previous process
 

@@ -247,7 +247,7 @@ impl<R> Dispatcher<R> {
         let batch_ids: HashSet<&BatchId> = summary.batch_ids.iter().collect();
         let is_foreign = |id| self.session.find_batch(id).is_none();
         let follows_foreign_batch = !summary.batch_ids.iter().map(is_foreign).is_sorted();
-        let has_foreign_batch = summary.batch_ids.iter().any(is_foreign);
+        let has_foreign_batch = self.session.has_foreign_batch(block);
         let mut executed = Vec::new();
         let mut expired = Vec::new();
         let mut last_executed = LastExecuted::default();
@@ -286,8 +286,10 @@ impl<R> Dispatcher<R> {
             }
         }
         expired.iter().for_each(|&key| self.tracker.enqueue_repetition(key));
-        self.is_flushing |= !expired.is_empty();
-        self.batch_size.record_block(executed.len());
+        let executed_count = executed.len();
+        self.tracker.repeat_underranked_entries(now, &mut executed);
+        self.is_flushing |= !expired.is_empty() || executed.len() < executed_count;
+        self.batch_size.record_block(executed_count);
         self.queue_omitted_batches(now, header, last_executed, suspects);
         self.tracker.remove_abandoned(header.slot, |id| batch_ids.contains(id));
         self.tracker.apply_block(

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use foldhash::HashMap;
-use hinterland_types::{Batch, BatchId, Nonce, SessionId};
+use hinterland_types::{Batch, BatchId, Nonce, SessionId, VerifiedResults};
 use rand::{Rng, RngExt};
 
 pub struct Session {
@@ -37,6 +37,12 @@ impl Session {
 
     pub fn find_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
         self.lock_batches().get(id).cloned()
+    }
+
+    /// Returns whether `block` executes a batch that another process has signed with the same key.
+    pub fn has_foreign_batch(&self, block: &VerifiedResults) -> bool {
+        let batches = self.lock_batches();
+        block.summary().is_some_and(|s| s.batch_ids.iter().any(|id| !batches.contains_key(id)))
     }
 
     pub fn list_batches(&self) -> Vec<Arc<Batch>> {

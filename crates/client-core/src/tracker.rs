@@ -238,8 +238,12 @@ impl<R> Tracker<R> {
         }
     }
 
+    /// Returns whether the batch that holds the submission must not be resent.
     pub fn is_superseded(&self, key: EntryKey) -> bool {
-        self.entries.get(key).is_some_and(|entry| entry.is_superseded)
+        let entry = self.entries.get(key);
+        entry.is_some_and(|entry| {
+            entry.is_superseded && (self.may_supersede)(&entry.queued.recipient)
+        })
     }
 
     #[cfg(any(test, feature = "testing"))]
@@ -403,7 +407,15 @@ impl<R> Tracker<R> {
                 }
             }
             for key in matching_keys.drain(..) {
-                updates.add_resolution(self.remove_entry(key), Resolution::Final(create_handle()));
+                let is_unexecuted = self.entries[key].state == State::Unexecuted;
+                let (queued, handle) = (self.remove_entry(key), create_handle());
+                // The block may precede the call, and the operators may have cancelled the trade since.
+                if is_unexecuted && result.outcome == Outcome::Settled {
+                    let location = handle.location();
+                    self.required_reads.duplicates.push(Duplicate { location, queued });
+                } else {
+                    updates.add_resolution(queued, Resolution::Final(handle));
+                }
             }
         }
         superseded

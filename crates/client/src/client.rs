@@ -267,7 +267,7 @@ impl BulkSubmitter {
         Self { called_at: Some(called_at), ..self }
     }
 
-    /// Stops sending `trade`, which has `tag`, as a later replacement does under `with_superseding`.
+    /// Signs no further batch with `trade`, which has `tag`. Unless a signed one executes, it is in `superseded_tags`.
     pub fn stop_trade(&self, trade: Trade, tag: u64) {
         self.client.0.inbox.push_stop(TradeStop { trade, sender: self.sender.clone(), tag });
     }

@@ -17,7 +17,7 @@ use self::probes::ProducerProbes;
 use self::reads::TrackerReads;
 use self::requests::BatchRequests;
 use crate::ChainReader;
-use crate::closed_sessions::SessionGuard;
+use crate::closed_sessions::{AbandonedBatches, SessionGuard};
 use crate::delivery::{Delivery, Recipient};
 use crate::feed::Feed;
 use crate::inbox::Inbox;
@@ -47,6 +47,7 @@ pub(crate) async fn run_driver(
     let mut has_replacement = false;
     let mut trades = Vec::new();
     let mut has_block = false;
+    let mut abandoned = AbandonedBatches::default();
     loop {
         requests.refresh_token();
         probes.spawn_due_probes(&mut dispatcher.router);
@@ -62,6 +63,9 @@ pub(crate) async fn run_driver(
             synchronization.spawn(async move {
                 timeout(reader.get_status_timeout(), reader.synchronize_height()).await
             });
+        }
+        if has_block && !trades.is_empty() {
+            dispatcher.tracker.insert_abandoned(abandoned.list_new_trades(&session_guard));
         }
         trades.drain(..).for_each(|queued| dispatcher.insert_trade(queued));
         for stop in stops {
@@ -91,12 +95,16 @@ pub(crate) async fn run_driver(
                     return;
                 };
                 if !has_block {
-                    dispatcher.tracker.insert_abandoned(session_guard.list_abandoned_trades());
+                    dispatcher.tracker.insert_abandoned(abandoned.list_new_trades(&session_guard));
                 }
                 dispatcher.adopt_network_delay(reader.get_directory().settings());
                 let mut delivery = Delivery::new(block.verified_at);
+                let has_foreign_batch = dispatcher.session.has_foreign_batch(&block.results);
                 dispatcher.handle_block(reader.read_clock(), &block.results, &mut delivery);
                 delivery.send_updates(&inbox.queued_bytes);
+                if has_foreign_batch {
+                    reader.feed_progress().foreign_batch.notify_one();
+                }
                 let block_time = get_slot_time(&reader.chain(), block.results.header().slot);
                 reader.feed_progress().record_block(block_time);
                 has_block = true;

@@ -4,11 +4,16 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use hinterland_types::Height;
+use tokio::sync::Notify;
 
 /// Fewer further bytes of a frame are no progress.
 const PROGRESS_BYTES: usize = 4 * 1_024;
 
-pub(crate) struct FeedProgress(Mutex<State>);
+pub(crate) struct FeedProgress {
+    state: Mutex<State>,
+    /// Notified after the updates of each block that executes a batch of another process with the same key.
+    pub foreign_batch: Notify,
+}
 
 struct State {
     /// The timestamp of the latest block whose updates have been delivered.
@@ -21,7 +26,8 @@ struct State {
 impl FeedProgress {
     pub fn new() -> Self {
         let frame = (Height(0), 0);
-        Self(Mutex::new(State { block_time: Duration::ZERO, frame, advanced_at: Instant::now() }))
+        let state = State { block_time: Duration::ZERO, frame, advanced_at: Instant::now() };
+        Self { state: state.into(), foreign_batch: Notify::new() }
     }
 
     pub fn record_block(&self, block_time: Duration) {
@@ -44,6 +50,6 @@ impl FeedProgress {
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder of the progress panics")
+        self.state.lock().expect("no holder of the progress panics")
     }
 }

@@ -19,7 +19,13 @@ pub(crate) async fn check_refusals(
     let trades = repeat_read(|| list_pending_trades(&reader, signer, &refusals)).await;
     // No honest validator has answered above the height that is final now.
     repeat_read(|| reader.synchronize_height()).await;
-    CheckedRefusals::new(&reader.chain(), refusals, &trades, reader.get_verified_height())
+    // An extended gate decides whether other pending terms have superseded a replacement.
+    let directory = match !trades.is_empty() && refusals.iter().any(|r| r.intent.is_correction()) {
+        true => repeat_read(|| reader.refresh_directory()).await,
+        false => reader.get_directory(),
+    };
+    let gates = (&*reader.chain(), &directory.state().gate_extensions[..]);
+    CheckedRefusals::new(gates, refusals, &trades, reader.get_verified_height())
 }
 
 async fn list_pending_trades(

@@ -171,6 +171,7 @@ async fn withdraw_trade(
     let reader = client.reader();
     loop {
         let permit = lookup_permits.acquire().await?;
+        let is_last_lookup = Instant::now() >= watch_end;
         let pending_terms = reader.find_pending_terms(name, identity).await?;
         drop(permit);
         if let Some(trade) = pending_terms {
@@ -193,26 +194,32 @@ async fn withdraw_trade(
             permit = lookup_permits.acquire() => Some(permit?),
             _ = async { bypass_interval.lock().await.tick().await } => None,
         };
-        let (receipt, is_cancelled) = match reader.find_trade(identity).await? {
-            TradeLookup::Final(receipt) => (receipt, false),
-            TradeLookup::Cancelled(receipt, _) => (receipt, true),
+        let result = match reader.find_trade(identity).await? {
+            TradeLookup::Final(receipt) => Some((receipt, false)),
+            TradeLookup::Cancelled(receipt, _) => Some((receipt, true)),
             TradeLookup::Pending if reader.find_pending_terms(name, identity).await?.is_some() => {
                 continue;
             }
-            _ => return Ok(explain_refusal(Outcome::NotPending)),
+            _ => None,
         };
         drop(permit);
-        if reader.is_retained_at(&receipt.trade, Timestamp::now()) {
-            return Ok(Status::Final { receipt, is_cancelled });
-        }
-        // The identity is free, and a batch that reuses it may be on its way.
-        if Instant::now() >= watch_end {
-            eprintln!(
-                "trade {identity}: nothing is pending, and the result is that of the trade with \
-                 delivery_start {}. A later trade with this trade_id can still settle",
-                receipt.trade.delivery_start
-            );
-            return Ok(Status::Final { receipt, is_cancelled });
+        // Without a retained result, another process's confirmation may be on its way.
+        match result {
+            Some((receipt, is_cancelled))
+                if reader.is_retained_at(&receipt.trade, Timestamp::now()) =>
+            {
+                return Ok(Status::Final { receipt, is_cancelled });
+            }
+            _ if !is_last_lookup => {}
+            Some((receipt, is_cancelled)) => {
+                eprintln!(
+                    "trade {identity}: nothing is pending, and the result is that of the trade with \
+                     delivery_start {}. A later trade with this trade_id can still settle",
+                    receipt.trade.delivery_start
+                );
+                return Ok(Status::Final { receipt, is_cancelled });
+            }
+            None => return Ok(explain_refusal(Outcome::NotPending)),
         }
         sleep_until(watch_end.min(Instant::now() + WATCH_INTERVAL)).await;
     }
@@ -221,7 +228,11 @@ async fn withdraw_trade(
 fn explain_refusal(outcome: Outcome) -> Status {
     let explanation = match outcome {
         Outcome::OutsideWindow => "its gate has closed; run the command again for the result",
-        _ => "this member has no pending confirmation of it; see `hinterland open-items`",
+        _ => {
+            "this member has no pending confirmation of it; see `hinterland open-items`. A `submit` or \
+             a gateway that is still running, as while it waits for quota, can still confirm it. Stop \
+             that command, or withdraw the trade through that gateway"
+        }
     };
     Status::Open(outcome.to_string(), explanation)
 }

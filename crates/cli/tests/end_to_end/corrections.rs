@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Output, Workspace};
+use crate::harness::{Output, Workspace, wait_for_value};
 
 const PARTIES: &str = "--buyer utility-000 --seller utility-001";
 
@@ -107,8 +107,8 @@ fn withdrawal_is_permanent_and_reports_a_result_that_came_first() {
         workspace.run_command(&command, expected_status)
     };
     assert!(withdraw("exchange a", 2).stderr.contains("neither --buyer nor --seller"));
-    assert_eq!(withdraw("utility-001 a", 1).list_results(), ["not_pending"]);
-    let first = withdraw("utility-000 a b c", 1);
+    assert_eq!(withdraw("utility-001 --timeout-s 6 a", 1).list_results(), ["not_pending"]);
+    let first = withdraw("utility-000 --timeout-s 10 a b c", 1);
     assert_eq!(first.list_results(), ["withdrawn", "settled", "not_pending"]);
     assert!(first.stdout.starts_with(&withdraw("utility-000 a", 0).stdout));
     let output = workspace.run_command("verify --genesis net/genesis.json withdrawals", 0);
@@ -134,4 +134,22 @@ fn confirmation_of_a_stolen_key_does_not_settle_after_the_rotation() {
     assert!(workspace.list_open_items("utility-000 --key rotated.secret.json").is_empty());
     assert_eq!(workspace.submit_file("exchange stolen.csv", 1).list_results(), ["unauthorised"]);
     assert_eq!(workspace.submit_file("utility-001 stolen.csv", 1).list_results(), ["pending"]);
+}
+
+#[test]
+fn withdrawal_waits_for_a_confirmation_that_another_process_has_on_its_way() {
+    let workspace = Workspace::with_devnet("");
+    workspace.write_trades("early.csv", &[("early", "50")]);
+    workspace.write_trades("late.csv", &[("late", "50")]);
+    workspace.submit_file("utility-000 early.csv", 1);
+    std::thread::scope(|scope| {
+        let command = format!("withdraw --dir net --as utility-000 {PARTIES} late early");
+        let workspace = &workspace;
+        scope.spawn(move || workspace.run_command(&command, 0));
+        // The command has then looked both trades up.
+        wait_for_value("a withdrawal", || {
+            workspace.list_open_items("utility-000").is_empty().then_some(())
+        });
+        workspace.submit_file("utility-000 late.csv", 1);
+    });
 }

@@ -148,11 +148,19 @@ fn has_order(model: Model, calls: &[Call], remaining: u32, last_state: TradeStat
     let iter_remaining = || (0..calls.len()).filter(move |index| remaining >> index & 1 == 1);
     let may_be_next = |&index: &usize| {
         let call = &calls[index];
-        iter_remaining().take_while(|&earlier| earlier < index).map(|i| &calls[i]).all(|earlier| {
-            let is_repeated = (earlier.intent, earlier.terms) == (call.intent, call.terms);
+        iter_remaining().take_while(|&earlier| earlier < index).all(|earlier_index| {
+            let earlier = &calls[earlier_index];
+            let intents = [earlier.intent, call.intent];
+            let is_repeated = (earlier.has_any_terms && call.has_any_terms)
+                || (earlier.terms == call.terms
+                    && (intents[0] == intents[1] || intents == [Intent::Confirm, Intent::Replace]));
+            let has_no_effect = matches!(
+                (earlier.answers[0].1, earlier.last_signed_at),
+                (Answer::Superseded, _) | (Answer::Unknown, None)
+            ) && find_overtaker(calls, earlier_index).is_some();
             let is_answered = earlier.is_answered_before(index)
                 && matches!(earlier.answers[0].1, Answer::Outcome(_));
-            !is_answered && (earlier.process != call.process || is_repeated)
+            !is_answered && (earlier.process != call.process || is_repeated || has_no_effect)
         })
     };
     let has_rest =
@@ -217,7 +225,8 @@ fn list_terms(state: TradeState, calls: &[Call], index: usize) -> Vec<Terms> {
             || !matches!(calls[earlier].answers[0].1, Answer::Outcome(_))
     };
     match call.intent {
-        Intent::Withdraw if call.has_any_terms => vec![current],
+        Intent::Withdraw if call.has_any_terms && is_pending => vec![current],
+        Intent::Withdraw if call.has_any_terms => vec![call.terms, current],
         Intent::Withdraw if is_pending && replacements.clone().any(is_stopped) => vec![current],
         Intent::Withdraw if replacements.any(was_unanswered) => vec![call.terms, current],
         _ => vec![call.terms],

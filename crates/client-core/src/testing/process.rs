@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use hinterland_types::{BatchId, Intent, MAX_BATCH_CONFIRMATIONS, Slot, Trade};
+use hinterland_types::{BatchId, Intent, MAX_BATCH_CONFIRMATIONS, Outcome, Slot, Trade};
 
 use super::TaggedUpdates;
+use super::contract::Answer;
 use super::network::{FIXTURE, Network, SentBatch, create_trade};
 use crate::refusals::CheckedRefusals;
 use crate::resolution::Resolution;
@@ -37,6 +38,8 @@ pub struct Process {
     /// The tags of the trades that have been signed, with the intent of the batch.
     pub signed_tags: Vec<(u64, Intent)>,
     pub has_foreign_batch: bool,
+    /// How far its lower bound of the chain's time is too low, until it receives the next block.
+    pub clock_lag: Duration,
     batches: Vec<OpenBatch>,
     checks: Vec<CheckedRefusals>,
     next_height: usize,
@@ -50,6 +53,7 @@ impl Process {
             updates: TaggedUpdates::default(),
             signed_tags: Vec::new(),
             has_foreign_batch: false,
+            clock_lag: Duration::ZERO,
             batches: Vec::new(),
             checks: Vec::new(),
             next_height: network.blocks.len() - 2,
@@ -67,6 +71,15 @@ impl Process {
         self.batches.is_empty() && self.checks.is_empty() && self.tracker.count_unsigned() == 0
     }
 
+    /// Returns the tags that have got an answer since the previous call.
+    pub fn take_answers(&mut self) -> Vec<(u64, Answer)> {
+        let pending = self.updates.pending_tags.drain(..).map(|tag| (tag, Outcome::Pending));
+        let resolved = self.updates.resolutions.drain(..).map(|(tag, r)| (tag, r.outcome()));
+        let outcomes = pending.chain(resolved).map(|(tag, o)| (tag, Answer::Outcome(o)));
+        let superseded = self.tracker.take_superseded().into_iter();
+        outcomes.chain(superseded.map(|queued| (queued.recipient, Answer::Superseded))).collect()
+    }
+
     pub fn list_abandoned_trades(&self) -> Vec<AbandonedTrade> {
         let mut abandoned = Vec::new();
         for OpenBatch { batch, .. } in &self.batches {
@@ -78,7 +91,9 @@ impl Process {
     }
 
     pub fn send_batches(&mut self, network: &mut Network) {
-        let now = network.read_clock();
+        let mut now = network.read_clock();
+        now.lower_bound -= self.clock_lag;
+        now.is_system_time_ahead = !self.clock_lag.is_zero();
         while self.link != Link::Down && self.tracker.count_unsigned() > 0 {
             let (keys, trades, intent) = self.tracker.take_unsigned(MAX_BATCH_CONFIRMATIONS, now);
             if keys.is_empty() {
@@ -122,6 +137,7 @@ impl Process {
                     false => open.keys.iter().for_each(|&key| self.tracker.enqueue_repetition(key)),
                 }
             }
+            self.tracker.repeat_underranked_entries(network.read_clock(), &mut executed);
             self.tracker.remove_abandoned(slot, |id| block.batch_ids.contains(id));
             self.tracker.apply_block(
                 &block.results,
@@ -131,7 +147,7 @@ impl Process {
                 &mut self.updates,
             );
         }
-        self.next_height = network.blocks.len();
+        (self.next_height, self.clock_lag) = (network.blocks.len(), Duration::ZERO);
         self.answer_reads(network);
     }
 
@@ -140,7 +156,12 @@ impl Process {
         if !reads.refusals.is_empty() {
             let (trade, height) = (network.find_pending_trade(), network.get_height());
             let chain = &FIXTURE.chain;
-            self.checks.push(CheckedRefusals::new(chain, reads.refusals, trade.as_slice(), height));
+            self.checks.push(CheckedRefusals::new(
+                (chain, &[]),
+                reads.refusals,
+                trade.as_slice(),
+                height,
+            ));
         }
         if self.link != Link::SlowReads {
             for checked in self.checks.drain(..) {

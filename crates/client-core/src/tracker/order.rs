@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use hinterland_types::{BATCH_LIFETIME, Batch, BatchId, Intent, Slot, Timestamp, Trade};
+use hinterland_types::{BATCH_LIFETIME, Batch, BatchId, Height, Intent, Slot, Timestamp, Trade};
 
 use super::{Entry, State, Tracker, has_same_identity};
 use crate::clock::Now;
@@ -64,7 +64,10 @@ impl<R> Tracker<R> {
     /// would outrank a later confirmation if its batch were delayed.
     pub(super) fn select_order(&self, now: Now, entry: &Entry<R>) -> BatchOrder {
         let ranked_at = now.instant.min(entry.queued.called_at + ORDER_TOLERANCE);
-        let first_expiry = self.compute_expiry_slot(now, now.instant - ranked_at);
+        // `lower_bound` may be that of a block from before a stall, and the rank of a confirmation is permanent.
+        let may_rank_too_low = now.is_system_time_ahead && entry.intent.is_confirm();
+        let age = if may_rank_too_low { Duration::ZERO } else { now.instant - ranked_at };
+        let first_expiry = self.compute_expiry_slot(now, age);
         let first_expiry = first_expiry.max(entry.min_first_expiry);
         let is_late = first_expiry < self.compute_expiry_slot(now, Duration::ZERO);
         let intent = if is_late || entry.intent.is_correction() {
@@ -75,7 +78,27 @@ impl<R> Tracker<R> {
         BatchOrder { intent, entry_intent: entry.intent, first_expiry, ranked_at }
     }
 
-    /// Makes other terms and intents wait for `trades`. It must precede the first batch.
+    /// Removes the replacements from `executed` that ranked before their calls, and queues them with a
+    /// greater rank. That happens if the client has seen only blocks from before a stall.
+    pub fn repeat_underranked_entries(&mut self, now: Now, executed: &mut Vec<EntryKey>) {
+        executed.retain(|&key| {
+            let Some(entry) = self.entries.get(key) else { return true };
+            let (Intent::Replace, Intent::RepeatReplace(rank), false) =
+                (entry.queued.intent, entry.intent, entry.is_superseded)
+            else {
+                return true;
+            };
+            let age = now.instant.saturating_duration_since(entry.queued.called_at);
+            let call_rank = self.compute_expiry_slot(now, age);
+            if rank < call_rank {
+                self.entries[key].intent = Intent::RepeatReplace(call_rank);
+                self.enqueue_repetition(key);
+            }
+            rank >= call_rank
+        });
+    }
+
+    /// Makes other terms and intents wait for `trades`. After the first block, that holds for later calls.
     pub fn insert_abandoned(&mut self, trades: Vec<AbandonedTrade>) {
         if trades.is_empty() {
             return;
@@ -84,9 +107,11 @@ impl<R> Tracker<R> {
             let identity_hash = self.hash_identity(&abandoned.trade);
             self.abandoned.entry(identity_hash).or_default().push(abandoned);
         }
-        (self.unsigned, self.repetitions) = Default::default();
-        self.deferred = self.entries.keys().collect();
-        self.deferred.sort_by_key(|&key| self.entries[key].sequence);
+        if self.latest_height == Height(0) {
+            (self.unsigned, self.repetitions) = Default::default();
+            self.deferred = self.entries.keys().collect();
+            self.deferred.sort_by_key(|&key| self.entries[key].sequence);
+        }
     }
 
     /// Forgets the abandoned batches that the block of `slot`, with `batch_ids`, executes or outlasts.
@@ -97,7 +122,9 @@ impl<R> Tracker<R> {
         });
     }
 
-    /// Stops the submissions of the identity of `trade` that `is_selected`, as a correction does.
+    /// Stops the submissions of the identity of `trade` that `is_selected` from being signed. Unless
+    /// `may_supersede` selects them too, a signed batch is still resent, so that its other trades and the
+    /// correction do not wait for its expiry.
     pub fn stop_trade(&mut self, trade: &Trade, is_selected: impl Fn(&R) -> bool) {
         let selected = self.iter_entries(trade).filter(|(_, e)| is_selected(&e.queued.recipient));
         for key in Vec::from_iter(selected.map(|(key, _)| key)) {

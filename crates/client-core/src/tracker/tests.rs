@@ -3,6 +3,7 @@
 
 use std::mem::discriminant;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::Intent::{Confirm, RepeatConfirm, RepeatReplace, Replace, Withdraw};
@@ -16,6 +17,7 @@ use crate::testing::{check_sequences, create_ledger};
 /// Calls are 6 s apart, which exceeds the tolerance of the order between processes.
 const BLOCKS_PER_CALL: usize = 3;
 const BATCH_LIFETIME_BLOCKS: usize = 15;
+const STALL_DURATION: Duration = Duration::from_secs(20);
 const UNRELATED_TAG: u64 = u64::MAX;
 
 /// It affects process 0.
@@ -33,9 +35,11 @@ enum Fault {
     Close,
     /// The same, but they never arrive.
     CloseAndLoss,
+    /// At each call, the client has seen only blocks from before a stall.
+    StaleClock,
 }
 
-const FAULTS: [Fault; 9] = [
+const FAULTS: [Fault; 10] = [
     Fault::Link(Link::Down),
     Fault::Link(Link::Dropping),
     Fault::Link(Link::Delaying),
@@ -45,6 +49,7 @@ const FAULTS: [Fault; 9] = [
     Fault::SlowCheck,
     Fault::Close,
     Fault::CloseAndLoss,
+    Fault::StaleClock,
 ];
 
 struct Run {
@@ -74,17 +79,11 @@ impl Run {
 
     fn record_answers(&mut self) {
         let time = self.calls.len();
-        for Process { tracker, updates, signed_tags, .. } in &mut self.processes {
-            for (tag, _) in signed_tags.drain(..).filter(|&(tag, _)| tag != UNRELATED_TAG) {
+        for process in &mut self.processes {
+            for (tag, _) in process.signed_tags.drain(..).filter(|&(tag, _)| tag != UNRELATED_TAG) {
                 self.calls[tag as usize].last_signed_at = Some(time);
             }
-            let pending = updates.pending_tags.drain(..).map(|tag| (tag, Outcome::Pending));
-            let resolved = updates.resolutions.drain(..).map(|(tag, r)| (tag, r.outcome()));
-            let outcomes = pending.chain(resolved).map(|(tag, o)| (tag, Answer::Outcome(o)));
-            let superseded = tracker.take_superseded().into_iter();
-            for (tag, answer) in
-                outcomes.chain(superseded.map(|q| (q.recipient, Answer::Superseded)))
-            {
+            for (tag, answer) in process.take_answers() {
                 if tag != UNRELATED_TAG {
                     self.calls[tag as usize].answers.push((time, answer));
                 }
@@ -98,7 +97,7 @@ impl Run {
             Fault::Outage => Link::Dropping,
             Fault::Close | Fault::CloseAndLoss => Link::Delaying,
             Fault::SlowCheck => Link::SlowReads,
-            Fault::Burst | Fault::FullQuota => Link::Up,
+            Fault::Burst | Fault::FullQuota | Fault::StaleClock => Link::Up,
         };
         self.network.is_suspended = fault == Fault::SlowCheck;
         if fault == Fault::FullQuota {
@@ -157,6 +156,9 @@ fn run_calls(
         let may_be_refused = run.network.is_suspended || run.network.is_quota_full;
         run.calls.push(Call { may_supersede, may_be_refused, ..call.clone() });
         run.record_answers();
+        if (fault, call.process) == (Fault::StaleClock, 0) && (start..end).contains(&index) {
+            run.processes[0].clock_lag = STALL_DURATION;
+        }
         let is_burst = fault == Fault::Burst && (start..end).contains(&index);
         run.run_blocks(if is_burst { 1 } else { BLOCKS_PER_CALL });
         run.network.is_suspended = false;

@@ -17,6 +17,7 @@ use hinterland_api_types::{
     RecordedResult, ResultsRequest,
 };
 use hinterland_types::{Height, NodeId, ProofError, Trade};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::record_nodes::{GRACE_PERIOD, RecordNodes};
@@ -48,6 +49,10 @@ impl ResultFinder<'_> {
     /// Returns whether it has stopped waiting for a node, for which a new finder would wait again.
     pub fn has_silent_node(&self) -> bool {
         self.nodes.has_silent_node()
+    }
+
+    pub(super) fn get_refusal_signal(&self) -> Arc<Notify> {
+        self.nodes.refusal.clone()
     }
 
     /// See [`ChainReader::find_earlier_results`].

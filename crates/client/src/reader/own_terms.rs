@@ -7,6 +7,12 @@ use crate::ReadError;
 use crate::originals::{compute_result_heights, create_query};
 
 impl ChainReader {
+    /// Waits until the feed of this reader's client shows a batch that another process has signed with
+    /// its key, and which may have replaced its terms. It misses none since the previous call, for one caller.
+    pub async fn wait_for_foreign_batch(&self) {
+        self.feed_progress().foreign_batch.notified().await;
+    }
+
     /// Returns whether `trade` is the pending confirmation of `signer`, or has a final result.
     pub async fn has_terms(&self, signer: Name, trade: &Trade) -> Result<bool, ReadError> {
         let identity = trade.to_identity();
@@ -18,6 +24,10 @@ impl ChainReader {
         if pending_terms.as_ref() == Some(trade) {
             return Ok(true);
         }
+        let (chain, now) = (self.chain(), self.get_token_expiry());
+        if self.is_retained_at(trade, now) {
+            return self.has_retained_result(trade).await;
+        }
         let may_hide_result = match self.find_trade(&identity).await? {
             TradeLookup::Final(latest) | TradeLookup::Cancelled(latest, _) => {
                 if latest.trade == *trade {
@@ -28,8 +38,7 @@ impl ChainReader {
             TradeLookup::Pending => true,
             TradeLookup::Unknown => false,
         };
-        let (chain, now) = (self.chain(), self.get_token_expiry());
-        if !may_hide_result || self.is_retained_at(trade, now) {
+        if !may_hide_result {
             return Ok(false);
         }
         let heights = compute_result_heights(

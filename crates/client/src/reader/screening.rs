@@ -1,8 +1,10 @@
 //! Finds the trades that could settle a second trade under an earlier trade's `trade_id`.
 
 use hinterland_types::{Directory, Name, Outcome, Trade};
+use tokio::time::sleep;
 
 use super::{ChainReader, ResultFinder};
+use crate::failover::HEDGE_DELAY;
 use crate::{ReadError, ResultHandle};
 
 /// Why a trade must not be sent.
@@ -47,15 +49,35 @@ impl ResultFinder<'_> {
             if flags.contains(&false) { Err(flags) } else { Ok(flags) }
         };
         // A trade is unauthorised only if it is so after every change that is final now.
-        let is_authorised = match check_authority(&self.reader.get_directory()) {
+        let mut is_authorised = match check_authority(&self.reader.get_directory()) {
             Ok(flags) => flags,
             Err(_) => {
                 self.reader.check_directory(check_authority).await?.unwrap_or_else(|flags| flags)
             }
         };
-        let pairs = trades.iter().zip(&is_authorised);
-        let authorised = Vec::from_iter(pairs.filter_map(|(&trade, flag)| flag.then_some(trade)));
-        let mut results = self.find_earlier_results(&authorised).await?.into_iter();
+        let (reader, refusal) = (self.reader, self.get_refusal_signal());
+        let mut results = loop {
+            let pairs = trades.iter().zip(&is_authorised);
+            let authorised = Vec::from_iter(pairs.filter_map(|(&t, flag)| flag.then_some(t)));
+            // One revoked trade makes a node refuse the lookup of all. It may lie, so the lookup continues.
+            let wait_for_revocation = async {
+                loop {
+                    refusal.notified().await;
+                    if reader.synchronize_height().await.is_ok()
+                        && let Ok(directory) = reader.refresh_directory().await
+                        && let Err(flags) = check_authority(&directory)
+                        && flags != is_authorised
+                    {
+                        return flags;
+                    }
+                    sleep(HEDGE_DELAY).await;
+                }
+            };
+            is_authorised = tokio::select! {
+                results = self.find_earlier_results(&authorised) => break results?.into_iter(),
+                flags = Box::pin(wait_for_revocation) => flags,
+            };
+        };
         let select_objection = |is_authorised| match is_authorised {
             true => results.next().flatten().map(Objection::ReusedId),
             false => Some(Objection::Unauthorised),

@@ -173,6 +173,22 @@ impl ChainReader {
         pending
     }
 
+    /// Returns whether `trade` has a final result that the ledger retains. That needs no archive.
+    pub(super) async fn has_retained_result(&self, trade: &Trade) -> Result<bool, ReadError> {
+        let (identity, min_height) = (&trade.to_identity(), self.select_min_height().await?);
+        let query = async |node| {
+            let receipt =
+                self.fetch_trade(node, identity, min_height).await?.and_then(|r| r.receipt);
+            receipt.filter(|receipt| receipt.trade == *trade).ok_or(NodeError::NoCurrentTrade)
+        };
+        match self.query_read_nodes(query).await {
+            (_, Err(NodeError::NoCurrentTrade)) => Ok(false),
+            answer => {
+                convert_answer(&format_trade_path(identity, min_height), answer).map(|_| true)
+            }
+        }
+    }
+
     async fn query_pending(
         &self,
         signer: Option<Name>,

@@ -159,3 +159,19 @@ async fn a_full_client_reports_the_rotation_of_its_key() {
     wait_for(submissions).await;
     assert_eq!(submit_trade().unwrap_err(), SubmitError::KeyRotated { name: participant });
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_check_of_ids_learns_of_a_revocation_from_the_refusal_of_its_lookup() {
+    let cluster = Cluster::start();
+    let (participant, agent) = (get_utility_name(2), parse_name("exchange"));
+    let key = cluster.fixture.member_keys[&agent].clone();
+    let (chain, credentials) =
+        (cluster.fixture.chain.clone(), Credentials::Key { name: agent, key });
+    let reader = ChainReader::new(chain, credentials, &cluster.options).unwrap();
+    let revocation = AdminAction::RevokeAgent { participant, agent };
+    apply_action(&cluster, cluster.create_client("utility-000").reader(), revocation).await;
+    let trades =
+        [Trade { seller: participant, ..cluster.create_trade("a") }, cluster.create_trade("b")];
+    let objections = reader.screen_trades(agent, &trades.each_ref()).await.unwrap();
+    assert!(matches!(objections[..], [Some(Objection::Unauthorised), None]), "{objections:?}");
+}

@@ -485,3 +485,45 @@ async fn late_resubmission_finds_a_trade_that_was_booked_days_after_its_delivery
     );
     assert_eq!(resolve_trade(&client, absent).await.outcome(), Outcome::OutsideWindow);
 }
+
+#[tokio::test]
+async fn withdrawal_of_a_connected_client_outlasts_the_batch_of_one_that_is_dropped() {
+    let cluster = Cluster::start();
+    let trade = cluster.create_trade("a");
+    let [client, dropped_client] = ["utility-000"; 2].map(|name| cluster.create_client(name));
+    wait_for(join_all([client.wait_until_ready(), dropped_client.wait_until_ready()])).await;
+    cluster.stall_chain();
+    drop(dropped_client.submit(trade.clone()).unwrap());
+    cluster.wait_until(|cluster| cluster.count_queued_batches() > 0).await;
+    drop(dropped_client);
+    cluster.resume_chain(Duration::ZERO);
+    let withdrawal = client.withdraw_trade(trade.clone()).unwrap();
+    // These follow the withdrawal's first batch, so its refusal has arrived.
+    for trade_id in ["b", "c"] {
+        let mut submission = client.submit(cluster.create_trade(trade_id)).unwrap();
+        assert!(wait_for(submission.wait_until_pending()).await);
+    }
+    // This batch stands for the one that the chain has lost.
+    let expiry_slot = Slot(cluster.fixture.chain.get_slot_at(Timestamp::now()).0 + 100);
+    let (signer, trades) = (trade.buyer, vec![trade]);
+    let content = BatchContent { signer, nonce: Nonce::ZERO, expiry_slot, trades };
+    let (chain, key) = (&cluster.fixture.chain, &cluster.fixture.member_keys[&signer]);
+    cluster.queue_batch(Batch::sign_with_intent(chain, key, content, Intent::Confirm));
+    cluster.wait_until(|cluster| cluster.count_queued_batches() == 0).await;
+    cluster.resume_chain(BATCH_LIFETIME);
+    assert_eq!(wait_for(withdrawal).await.unwrap().outcome(), Outcome::Withdrawn);
+}
+
+#[tokio::test]
+async fn lookup_of_terms_that_would_be_retained_needs_no_archive() {
+    let config =
+        FixtureConfig { archive_count: 2, genesis_time: Timestamp::now(), ..Default::default() };
+    let cluster = Cluster::start_chain(&config, |_| Default::default());
+    let [settled, unknown] = ["a", "b"].map(|trade_id| cluster.create_trade(trade_id));
+    resolve_trade(&cluster.create_client("exchange"), settled.clone()).await;
+    cluster.kill_node(NodeId::new(Role::Archive, 0));
+    let client = cluster.create_client("utility-000");
+    for (trade, expected) in [(settled, true), (unknown, false)] {
+        assert_eq!(client.reader().has_terms(trade.buyer, &trade).await.unwrap(), expected);
+    }
+}

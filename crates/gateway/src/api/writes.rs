@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use hinterland_client::TradeLookup;
-use hinterland_types::{Directory, Intent, Name, Timestamp, Trade, TradeId, TradeIdentity};
+use hinterland_types::{Directory, Intent, Name, Trade, TradeId, TradeIdentity};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -15,7 +15,7 @@ use super::csv::CsvOptions;
 use super::error::{ApiResult, ErrorCode};
 use super::extract::{Body, Query, Trader};
 use super::{GatewayState, SharedState};
-use crate::outbox::{RequestOptions, Submission, Wait, WaitCondition};
+use crate::outbox::{RequestOptions, Submission, Wait, WaitCondition, read_latest_time};
 
 const MAX_REQUEST_TRADES: usize = 10_000;
 const DEFAULT_TIMEOUT_S: u32 = 10;
@@ -250,11 +250,14 @@ async fn accept_trades(
 async fn find_current_terms(state: &GatewayState, identity: TradeIdentity) -> ApiResult<Trade> {
     let key = identity.clone();
     let history = state.get_outbox()?.read_store(move |store| store.list_history(&key)).await?;
-    let is_current = |submission: &&Submission| {
-        let is_retained = state.reader.is_retained_at(&submission.trade, Timestamp::now());
-        submission.status.is_open() || (submission.status.is_final() && is_retained)
+    let (directory, time) = (state.reader.get_directory(), read_latest_time(&state.reader));
+    // A restore may have made open terms invalid, and a past delivery may be mistyped.
+    let valid = history.iter().filter(|s| directory.check_trade(state.name, &s.trade).is_ok());
+    let is_current = |Submission { status, trade, .. }: &&Submission| {
+        (status.is_open() || status.is_final()) && state.reader.is_retained_at(trade, time)
     };
-    if let Some(submission) = history.iter().rfind(is_current) {
+    let find_open = || valid.clone().rfind(|submission| submission.status.is_open());
+    if let Some(submission) = valid.clone().rfind(is_current).or_else(find_open) {
         return Ok(submission.trade.clone());
     }
     // Another process of the member may have confirmed it.

@@ -4,6 +4,8 @@
 //! `sequencer` makes the decisions, `store` holds the file, `transmitter` reaches the network, and
 //! `worker` connects the three.
 
+mod feed_search;
+mod reopening;
 mod sequencer;
 mod store;
 mod submission;
@@ -15,6 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use hinterland_client::{ChainReader, Client};
 use hinterland_types::{
     BATCH_LIFETIME, Height, Intent, Name, ResultLocation, Timestamp, Trade, TradeIdentity,
@@ -27,7 +30,7 @@ use utoipa::ToSchema;
 use self::sequencer::Sequencer;
 pub use self::store::Store;
 pub use self::submission::{RequestOptions, Status, Submission, SubmissionId};
-use self::transmitter::Transmitter;
+use self::transmitter::{MAX_CONCURRENT_LOOKUPS, Transmitter};
 use self::worker::{Caller, Command, Update, Worker};
 use crate::restore::is_block_kept;
 
@@ -96,16 +99,16 @@ impl Outbox {
         signer: Name,
     ) -> Result<(Self, oneshot::Receiver<Result<()>>)> {
         let reader = client.reader().clone();
-        let mut store = Store::open_for_writing(path, &reader.chain(), signer)
+        let store = Store::open_for_writing(path, &reader.chain(), signer)
             .with_context(|| format!("cannot use {}", path.display()))?;
-        reopen_abandoned_submissions(&mut store, &reader).await?;
+        let store = reopen_abandoned_submissions(store, &reader, signer).await?;
 
         let block_interval = reader.chain().parameters().block_interval();
         let recovery_end = Instant::now() + BATCH_LIFETIME + block_interval + EXPIRY_MARGIN;
         let retention_reader = reader.clone();
-        let is_retained =
-            move |trade: &Trade| retention_reader.is_retained_at(trade, Timestamp::now());
-        let mut sequencer = Sequencer::new(recovery_end, is_retained);
+        let is_retained_at =
+            move |trade: &Trade, time| retention_reader.is_retained_at(trade, time);
+        let mut sequencer = Sequencer::new(recovery_end, is_retained_at);
         store.visit_open_submissions(|submission| {
             let history = store.list_history(&submission.trade.to_identity())?;
             sequencer.recover_submission(&submission, &history);
@@ -186,12 +189,21 @@ impl Outbox {
     }
 }
 
+/// Returns the later of the host's time and the chain's, so that neither clock makes a result seem retained.
+pub fn read_latest_time(reader: &ChainReader) -> Timestamp {
+    Timestamp::now().max(reader.get_chain_time())
+}
+
 /// Opens the submissions again whose status a restore of the network has abandoned.
-async fn reopen_abandoned_submissions(store: &mut Store, reader: &ChainReader) -> Result<()> {
+async fn reopen_abandoned_submissions(
+    store: Store,
+    reader: &ChainReader,
+    signer: Name,
+) -> Result<Store> {
     let chain = reader.chain();
     // Without a restore, another block at a stored height is a fork, which only the operators resolve.
     if chain.iter_restores().next().is_none() {
-        return Ok(());
+        return Ok(store);
     }
     // A certificate may keep the height of a forked block, so only a block id shows what is kept.
     let (mut cursor, mut is_abandoned) = (store.find_cursor_below(Height(u64::MAX))?, false);
@@ -204,13 +216,25 @@ async fn reopen_abandoned_submissions(store: &mut Store, reader: &ChainReader) -
         cursor = store.find_cursor_below(candidate.height)?;
     }
     if !is_abandoned {
-        return Ok(());
+        return Ok(store);
     }
     let height = cursor.map_or(Height(0), |cursor| cursor.height);
-    let count = store.reopen_submissions(height)?;
+    let mut reopening = store.plan_reopening(height)?;
+    // An agent's terms are never pending, and it may have been revoked.
+    let replaced_terms = std::mem::take(&mut reopening.replaced_terms);
+    let lookups =
+        replaced_terms.into_iter().filter(|(_, trade)| trade.has_party(signer)).map(
+            |(id, trade)| async move {
+                reader.has_terms(signer, &trade).await.map(|has| has.then_some(id))
+            },
+        );
+    let ids: Vec<_> = stream::iter(lookups).buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await?;
+    reopening.ids.extend(ids.into_iter().flatten());
+    let count = reopening.ids.len() + reopening.withdrawals.len();
+    store.reopen_submissions(reopening, height)?;
     tracing::warn!(
         "a restore of the network has abandoned results above height {height}, so {count} \
          submissions are sent again"
     );
-    Ok(())
+    Ok(store)
 }

@@ -1,12 +1,18 @@
 //! Decides when each open submission is sent, and which answer is its result. It has no I/O.
 //!
-//! An identity has at most one submission that is sent and not executed. Of those that wait, the
-//! latest intention goes first: a withdrawal, or else the last replacement. Terms that the member has
-//! corrected are therefore never sent again, whatever a restart or a restore has left open.
+//! Of an identity's submissions that wait, the latest intention goes first: a withdrawal, or else the
+//! last replacement. It stops the terms that it overtakes, and the client library orders it behind the
+//! batches that have been signed. Overtaken terms are sent only if the ledger already has them,
+//! whatever a restart or a restore has left open.
 //!
 //! Each submission is sent as the repetition of a batch that was signed at its acceptance, so it
 //! cannot replace what another process with the same key has submitted since.
 
+mod entry;
+#[cfg(test)]
+mod model_gateway;
+#[cfg(test)]
+mod model_tests;
 #[cfg(test)]
 mod tests;
 
@@ -14,36 +20,65 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use hinterland_client::ResultHandle;
-use hinterland_types::{IdentityDigest, Intent, ResultLocation, Slot, Trade};
+use hinterland_client::{Resolution, ResultHandle};
+use hinterland_types::{IdentityDigest, Intent, ResultLocation, Slot, Timestamp, Trade};
 
-use super::submission::{Status, Submission, SubmissionId, find_overtaken_status};
+use self::entry::{Entry, State};
+use super::submission::{Status, Submission, SubmissionId, has_any_terms};
 
 /// The client library retries while one of its own results can release quota. After that, the
 /// outbox retries at this interval until the gate closes.
 const QUOTA_RETRY_DELAY: Duration = Duration::from_secs(10);
 
-/// A submission to hand to the client library.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    /// Checks for a reused id, and gets [`Answer::Screened`].
+    Screen,
+    /// Hands the terms to the client library.
+    Send(Intent),
+    /// Keeps the client library from signing the terms, or from signing them again.
+    Stop,
+    /// Gets [`Answer::HasTerms`].
+    CheckTerms,
+    /// Gets [`Answer::PendingTerms`].
+    FindPendingTerms,
+    /// Searches the member's own feed for batches with this first expiry, and gets [`Answer::FeedResult`].
+    SearchFeed(Slot),
+}
+
+/// The next step of a submission.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Dispatch {
     pub id: SubmissionId,
     pub trade: Trade,
-    pub intent: Intent,
-    pub needs_screening: bool,
-    /// Whether to send nothing, and to answer with [`Answer::PendingTerms`].
-    pub needs_pending_terms: bool,
-    /// If present, the terms are sent only to follow a confirmation or a result that the ledger
-    /// already has. Otherwise this is the answer.
-    pub overtaken_status: Option<Status>,
+    pub action: Action,
 }
 
 pub enum Answer {
-    /// The ledger has answered `quota_exceeded`, and the client library retries.
-    OverQuota,
+    /// With the status of an objection.
+    Screened(Option<Status>),
+    /// Whether the terms are the member's pending ones, or have a final result.
+    HasTerms(bool),
     /// The member's pending terms under the identity of a withdrawal.
     PendingTerms(Option<Box<Trade>>),
+    /// A final result, `Unauthorised` if the feed proves that there is none, or `Unknown`.
+    FeedResult(Status, Option<ResultHandle>),
+    /// The ledger has answered `quota_exceeded`, and the client library retries.
+    OverQuota,
+    /// No batch with the terms can execute any more after [`Action::Stop`].
+    Stopped,
     /// With the result if `Status::is_final`.
     Status(Status, Option<ResultHandle>),
+}
+
+impl From<Resolution> for Answer {
+    fn from(resolution: Resolution) -> Self {
+        match resolution {
+            Resolution::Final(result) => Self::Status(result.outcome().into(), Some(result)),
+            other if other.is_superseded() => Self::Status(Status::Superseded, None),
+            other => Self::Status(other.outcome().into(), None),
+        }
+    }
 }
 
 /// A status to store.
@@ -63,51 +98,8 @@ impl Change {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum State {
-    Waiting,
-    Sent,
-    /// Refused, but a batch of the previous process may still execute. It is sent again afterwards.
-    AwaitingExpiry,
-    AwaitingQuota,
-    /// Pending, or retried for quota by the client library.
-    Executed,
-}
-
-struct Entry {
-    identity: IdentityDigest,
-    trade: Trade,
-    intent: Intent,
-    state: State,
-    is_pending: bool,
-    allow_id_reuse: bool,
-    is_recovered: bool,
-    /// Whether no submission of the identity has been sent since its acceptance.
-    is_unsent: bool,
-    /// Whether it was sent while batches of the previous process could execute.
-    is_provisional: bool,
-    /// Whether a later submission of the identity has other terms or another intent.
-    is_corrected: bool,
-    /// It is 0 if the submission has been pending or a later correction has, so that it replaces nothing.
-    first_expiry: Slot,
-    /// Set by a later correction, even if the ledger refuses that.
-    overtaken_status: Option<Status>,
-    /// Whether a withdrawal has named other terms than the pending ones, which it must look up.
-    needs_pending_terms: bool,
-}
-
-impl Entry {
-    fn record_later_submission(&mut self, later: &Submission) {
-        if self.intent != Intent::Withdraw {
-            self.overtaken_status =
-                find_overtaken_status(&self.trade, later).or(self.overtaken_status);
-        }
-    }
-
-    fn is_unexecuted(&self) -> bool {
-        matches!(self.state, State::Waiting | State::Sent | State::AwaitingExpiry)
-    }
-}
+/// Returns whether the ledger certainly has the final result of the terms at that time, if they have one.
+type RetentionCheck = Box<dyn Fn(&Trade, Timestamp) -> bool + Send>;
 
 pub struct Sequencer {
     entries: HashMap<SubmissionId, Box<Entry>>,
@@ -117,16 +109,19 @@ pub struct Sequencer {
     timers: BTreeSet<(Instant, SubmissionId)>,
     /// When the last batch of the previous process has expired.
     recovery_end: Instant,
-    /// Whether the ledger certainly still has the final result of these terms, if they have one.
-    is_retained: Box<dyn Fn(&Trade) -> bool + Send>,
+    is_retained_at: RetentionCheck,
+    /// Whether another process may have replaced pending terms since they were last listed.
+    has_foreign_batch: bool,
     unexecuted_count: usize,
+    pending_count: usize,
+    stops: Vec<Dispatch>,
     changes: Vec<Change>,
 }
 
 impl Sequencer {
     pub fn new(
         recovery_end: Instant,
-        is_retained: impl Fn(&Trade) -> bool + Send + 'static,
+        is_retained_at: impl Fn(&Trade, Timestamp) -> bool + Send + 'static,
     ) -> Self {
         Self {
             entries: HashMap::default(),
@@ -134,8 +129,11 @@ impl Sequencer {
             changed_identities: Vec::new(),
             timers: BTreeSet::new(),
             recovery_end,
-            is_retained: Box::new(is_retained),
+            is_retained_at: Box::new(is_retained_at),
+            has_foreign_batch: true,
             unexecuted_count: 0,
+            pending_count: 0,
+            stops: Vec::new(),
             changes: Vec::new(),
         }
     }
@@ -171,99 +169,149 @@ impl Sequencer {
 
     /// Adds an open submission of an earlier process. `history` holds all submissions of its identity.
     pub fn recover_submission(&mut self, submission: &Submission, history: &[Submission]) {
-        self.insert_submission(submission);
-        let entry = self.entries.get_mut(&submission.id).expect("it has been inserted");
+        self.insert_submission(submission, history);
+        let entry = self.get_entry(submission.id);
         (entry.is_recovered, entry.is_unsent) = (true, false);
         for later in history.iter().filter(|other| other.id > submission.id) {
             // After a refused replacement, the member relies on the terms that had executed.
             let is_refused = later.intent == Intent::Replace && later.status.is_refusal();
             if !(is_refused && submission.was_executed) {
-                entry.record_later_submission(later);
+                entry.overtaken_status =
+                    entry.find_overtaken_status(later).or(entry.overtaken_status);
             }
         }
     }
 
-    /// Adds an open submission, in the order of the ids.
-    pub fn insert_submission(&mut self, submission: &Submission) {
-        let &Submission { id, intent, ref trade, .. } = submission;
-        let identity = trade.to_identity().compute_digest();
-        let ids = self.ids_by_identity.entry(identity).or_default();
-        for earlier_id in &*ids {
-            let earlier = self.entries.get_mut(earlier_id).expect("each listed id has an entry");
-            earlier.is_corrected |= (&earlier.trade, earlier.intent) != (trade, intent);
-            earlier.record_later_submission(submission);
+    /// Adds an open submission, in the order of the ids. `history` holds the earlier ones of its identity.
+    pub fn insert_submission(&mut self, submission: &Submission, history: &[Submission]) {
+        let mut entry = Entry::new(submission, has_any_terms(submission, history));
+        // The refusal of such terms waits for a search for their result, which can take minutes.
+        entry.needs_pending_terms =
+            entry.has_any_terms && !(self.is_retained_at)(&entry.trade, submission.accepted_at.0);
+        let ids = self.ids_by_identity.entry(entry.identity).or_default();
+        let earlier_ids = ids.clone();
+        ids.push(submission.id);
+        for earlier_id in earlier_ids {
+            let earlier = self.get_entry(earlier_id);
+            earlier.is_corrected |=
+                (&earlier.trade, earlier.intent) != (&entry.trade, entry.intent);
+            if let Some(status) = earlier.find_overtaken_status(submission) {
+                self.overtake_entry(earlier_id, status);
+            }
         }
-        ids.push(id);
-        let entry = Entry {
-            identity,
-            trade: trade.clone(),
-            intent,
-            state: State::Waiting,
-            is_pending: submission.status == Status::Pending,
-            allow_id_reuse: submission.options.allow_id_reuse,
-            is_recovered: false,
-            is_unsent: true,
-            is_provisional: false,
-            is_corrected: false,
-            first_expiry: if submission.status == Status::Pending {
-                Slot(0)
-            } else {
-                submission.first_expiry
-            },
-            overtaken_status: None,
-            needs_pending_terms: false,
-        };
-        self.entries.insert(id, Box::new(entry));
         self.unexecuted_count += 1;
-        self.changed_identities.push(identity);
+        self.pending_count += usize::from(entry.is_pending);
+        self.changed_identities.push(entry.identity);
+        self.entries.insert(submission.id, Box::new(entry));
     }
 
-    /// Ignores the answer to a submission that already has its result.
-    pub fn handle_answer(&mut self, now: Instant, id: SubmissionId, answer: Answer) {
+    fn overtake_entry(&mut self, id: SubmissionId, status: Status) {
+        let entry = self.get_entry(id);
+        (entry.overtaken_status, entry.is_checked) = (Some(status), false);
+        if entry.state == State::Screening {
+            self.set_state(id, State::Waiting);
+        } else if entry.may_be_signed() {
+            let trade = entry.trade.clone();
+            self.stops.push(Dispatch { id, trade, action: Action::Stop });
+        }
+    }
+
+    /// Records that a block has executed a batch that another process has signed with the member's key.
+    pub fn record_foreign_batch(&mut self) {
+        self.has_foreign_batch = true;
+    }
+
+    /// Returns whether the caller must list the member's pending terms for [`Self::handle_own_terms`].
+    pub fn take_listing_request(&mut self) -> bool {
+        self.pending_count > 0 && std::mem::take(&mut self.has_foreign_batch)
+    }
+
+    /// Ends the submissions that another process has replaced with one of `trades`, so that a rotation
+    /// or a restore does not make the outbox confirm them again. The list may be old, so each is looked up.
+    pub fn handle_own_terms(&mut self, trades: &[Trade]) {
+        for trade in trades {
+            let ids = self.ids_by_identity.get(&trade.to_identity().compute_digest());
+            for id in ids.cloned().unwrap_or_default() {
+                let entry = self.get_entry(id);
+                entry.is_replaced = entry.trade != *trade;
+                if entry.is_pending && entry.is_replaced {
+                    let status = entry.overtaken_status.unwrap_or(Status::Superseded);
+                    self.overtake_entry(id, status);
+                    self.request_lookup(id);
+                }
+            }
+        }
+    }
+
+    /// Ignores the answer to a submission that already has its result, or that no longer waits for that
+    /// read. `time` is not before the chain's.
+    pub fn handle_answer(
+        &mut self,
+        (now, time): (Instant, Timestamp),
+        id: SubmissionId,
+        answer: Answer,
+    ) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        let (status, result) = match answer {
-            Answer::Status(status, result) => (status, result),
-            Answer::OverQuota => return self.set_state(id, State::Executed),
-            Answer::PendingTerms(terms) => {
+        let is_feed_result = matches!(answer, Answer::FeedResult(..));
+        let (status, result) = match (answer, entry.state) {
+            (Answer::Screened(None), State::Screening)
+            | (Answer::HasTerms(true), State::LookingUp) => {
+                entry.is_checked = true;
+                return self.set_state(id, State::Waiting);
+            }
+            (Answer::Screened(Some(status)), State::Screening) => (status, None),
+            (Answer::HasTerms(false), State::LookingUp) => {
+                (entry.overtaken_status.expect("only overtaken terms are checked"), None)
+            }
+            (Answer::PendingTerms(terms), _) => {
                 // Without pending terms, the repetition gets the result that has ended them.
+                entry.is_checked &= terms.as_ref().is_none_or(|terms| **terms == entry.trade);
                 if let Some(terms) = terms {
                     entry.trade = *terms;
                 }
                 return self.set_state(id, State::Waiting);
             }
+            (Answer::OverQuota, State::Sent) => return self.set_state(id, State::Executed),
+            (Answer::Stopped, State::Sent | State::Executed) => {
+                return self.set_state(id, State::Waiting);
+            }
+            (Answer::Status(status, result) | Answer::FeedResult(status, result), _) => {
+                (status, result)
+            }
+            _ => return,
         };
         if status == Status::Pending {
             if !std::mem::replace(&mut entry.is_pending, true) {
+                self.pending_count += 1;
                 self.changes.push(Change { id, status, result: None, trade: None });
             }
+            // The list may be newer than this answer.
+            self.has_foreign_batch |= std::mem::take(&mut entry.is_replaced);
             self.set_state(id, State::Executed);
-            return self.resolve_corrected(id, Status::Superseded, None);
+            return self.resolve_corrected(time, id, Status::Superseded, None);
         }
-        let Entry { intent, is_provisional, is_corrected, is_recovered, overtaken_status, .. } =
-            **entry;
-        // It may name the terms of an open submission that it has overtaken, or that has been replaced.
-        if (status, intent) == (Status::Mismatch, Intent::Withdraw)
-            && !self.list_earlier_ids(id).is_empty()
-        {
-            self.entries.get_mut(&id).expect("the withdrawal is open").needs_pending_terms = true;
+        if entry.may_miss_pending_terms(status) {
+            (entry.needs_pending_terms, entry.is_checked) = (true, true);
             return self.set_state(id, State::Waiting);
         }
-        let may_change = status.is_refusal() || Some(status) == overtaken_status;
-        if may_change && status != Status::Conflict && is_provisional {
+        // A revoked agent may not look its trades up, but its feed has what the previous process has sent.
+        if status == Status::Unauthorised && entry.is_recovered && !is_feed_result {
+            entry.needs_feed_search = true;
+            return self.set_state(id, State::Waiting);
+        }
+        if entry.may_be_changed_by_old_batch(status) {
+            entry.is_checked = false;
             self.timers.insert((self.recovery_end, id));
             return self.set_state(id, State::AwaitingExpiry);
         }
-        if status == Status::QuotaExceeded && !is_corrected {
+        if status == Status::QuotaExceeded && !entry.is_corrected {
             self.timers.insert((now + QUOTA_RETRY_DELAY, id));
             return self.set_state(id, State::AwaitingQuota);
         }
-        // The ledger tells a revoked agent nothing about what the previous process has sent.
-        let status =
-            if status == Status::Unauthorised && is_recovered { Status::Unknown } else { status };
         if status.is_final() {
-            self.resolve_corrected(id, Status::Superseded, Some((status, &result)));
+            self.resolve_corrected(time, id, Status::Superseded, Some((status, &result)));
         } else if status == Status::NotPending {
-            self.resolve_corrected(id, Status::Retracted, Some((Status::Retracted, &None)));
+            self.resolve_corrected(time, id, Status::Retracted, Some((Status::Retracted, &None)));
         }
         self.resolve_entry(id, status, result);
     }
@@ -278,74 +326,84 @@ impl Sequencer {
                 State::AwaitingQuota if entry.is_corrected => {
                     self.resolve_entry(id, Status::QuotaExceeded, None)
                 }
-                _ => self.set_state(id, State::Waiting),
+                State::AwaitingQuota | State::AwaitingExpiry => self.set_state(id, State::Waiting),
+                _ => {}
             }
         }
     }
 
-    /// Returns the submissions to send now. The caller first stores them, and the changes.
+    /// Returns the steps to take now, in order. The caller first stores the submissions and the changes.
     pub fn take_dispatches(&mut self, now: Instant) -> Vec<Dispatch> {
-        let identities = std::mem::take(&mut self.changed_identities);
-        identities.into_iter().filter_map(|identity| self.dispatch_next(now, identity)).collect()
+        let mut dispatches = std::mem::take(&mut self.stops);
+        for identity in std::mem::take(&mut self.changed_identities) {
+            dispatches.extend(std::iter::from_fn(|| self.dispatch_next(now, identity)));
+        }
+        dispatches
     }
 
     fn dispatch_next(&mut self, now: Instant, identity: IdentityDigest) -> Option<Dispatch> {
         let entries = self.ids_by_identity.get(&identity)?.iter().map(|id| (id, &self.entries[id]));
-        if entries.clone().any(|(_, e)| matches!(e.state, State::Sent | State::AwaitingExpiry)) {
-            return None;
-        }
         let mut waiting = entries.clone().filter(|(_, entry)| entry.state == State::Waiting);
         let withdrawal = waiting.clone().find(|(_, entry)| entry.intent == Intent::Withdraw);
         let replacement = waiting.clone().rfind(|(_, entry)| entry.intent == Intent::Replace);
-        let (&id, _) = withdrawal.or(replacement).or_else(|| waiting.next())?;
-        let has_recovered = entries.clone().any(|(_, entry)| entry.is_recovered);
-        for other_id in &self.ids_by_identity[&identity] {
-            self.entries.get_mut(other_id)?.is_unsent = false;
+        let (&id, entry) = withdrawal.or(replacement).or_else(|| waiting.next())?;
+        if entries.clone().any(|(&other_id, other)| entry.must_wait_for(other, other_id < id)) {
+            return None;
         }
+        let has_recovered = entries.clone().any(|(_, entry)| entry.is_recovered);
         let entry = self.entries.get_mut(&id)?;
-        entry.state = State::Sent;
         entry.is_provisional = has_recovered && now < self.recovery_end;
-        Some(Dispatch {
-            id,
-            trade: entry.trade.clone(),
-            intent: entry.intent.to_repetition(entry.first_expiry),
-            needs_screening: entry.intent != Intent::Withdraw && !entry.allow_id_reuse,
-            needs_pending_terms: std::mem::take(&mut entry.needs_pending_terms),
-            // Terms whose gate has long closed cannot settle, and sending them finds their result.
-            overtaken_status: entry.overtaken_status.filter(|_| (self.is_retained)(&entry.trade)),
-        })
-    }
-
-    fn list_earlier_ids(&self, id: SubmissionId) -> Vec<SubmissionId> {
-        let ids = self.ids_by_identity[&self.entries[&id].identity].iter().copied();
-        ids.filter(|other| *other < id && self.entries[other].intent != Intent::Withdraw).collect()
+        let dispatch = Dispatch { id, action: entry.start_step(), trade: entry.trade.clone() };
+        if entry.state == State::Sent {
+            for other_id in &self.ids_by_identity[&identity] {
+                self.entries.get_mut(other_id)?.is_unsent = false;
+            }
+        }
+        Some(dispatch)
     }
 
     /// Ends the submissions that the correction `id` has overtaken. Those with other terms get
     /// `other_terms_status`, and those with its terms `same_terms_result` if there is one.
     fn resolve_corrected(
         &mut self,
+        time: Timestamp,
         id: SubmissionId,
         other_terms_status: Status,
         same_terms_result: Option<(Status, &Option<ResultHandle>)>,
     ) {
-        if self.entries[&id].intent.is_confirm() {
+        let correction = &self.entries[&id];
+        if correction.intent.is_confirm() {
             return;
         }
-        for earlier_id in self.list_earlier_ids(id) {
-            let trade = &self.entries[&earlier_id].trade;
-            let result = match *trade == self.entries[&id].trade {
+        let ids = self.ids_by_identity[&correction.identity].iter().copied();
+        let earlier_ids =
+            ids.filter(|other| *other < id && self.entries[other].intent != Intent::Withdraw);
+        for earlier_id in Vec::from_iter(earlier_ids) {
+            let trades = [earlier_id, id].map(|id| &self.entries[&id].trade);
+            let result = match trades[0] == trades[1] {
                 true => same_terms_result,
                 false => Some((other_terms_status, &None)),
             };
-            match result {
-                Some((status, result)) if status.is_final() || (self.is_retained)(trade) => {
-                    self.resolve_entry(earlier_id, status, result.clone())
-                }
-                // It may have had its own result before the identity became free.
-                _ => self.entries.get_mut(&earlier_id).expect("it is open").first_expiry = Slot(0),
+            let Some((status, result)) = result else { continue };
+            if status.is_final() || trades.iter().all(|trade| (self.is_retained_at)(trade, time)) {
+                self.resolve_entry(earlier_id, status, result.clone());
+            } else {
+                // The identity may have been free between the two, each of which then has its own result.
+                self.get_entry(earlier_id).is_replaced = true;
+                self.request_lookup(earlier_id);
             }
         }
+    }
+
+    /// Has overtaken terms looked up, unless they wait for an answer anyway.
+    fn request_lookup(&mut self, id: SubmissionId) {
+        if matches!(self.entries[&id].state, State::Executed | State::AwaitingExpiry) {
+            self.set_state(id, State::Waiting);
+        }
+    }
+
+    fn get_entry(&mut self, id: SubmissionId) -> &mut Entry {
+        self.entries.get_mut(&id).expect("the submission is open")
     }
 
     fn set_state(&mut self, id: SubmissionId, state: State) {
@@ -359,6 +417,7 @@ impl Sequencer {
     fn resolve_entry(&mut self, id: SubmissionId, status: Status, result: Option<ResultHandle>) {
         let entry = self.entries.remove(&id).expect("the submission is open");
         self.unexecuted_count -= usize::from(entry.is_unexecuted());
+        self.pending_count -= usize::from(entry.is_pending);
         let ids = self.ids_by_identity.get_mut(&entry.identity).expect("each entry is listed");
         ids.retain(|&other| other != id);
         match ids.is_empty() {

@@ -13,6 +13,7 @@ use hinterland_types::{
 use rusqlite::types::FromSqlError;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
+use super::reopening::Reopening;
 use super::sequencer::Change;
 use super::submission::{RequestOptions, Status, Submission, SubmissionId};
 use crate::sqlite::{Text, open_database};
@@ -24,7 +25,8 @@ const MAX_PROOF_RESULTS: usize = 1_000;
 const INTENT_NAMES: [(Intent, &str); 3] =
     [(Intent::Confirm, "confirm"), (Intent::Replace, "replace"), (Intent::Withdraw, "withdraw")];
 const SELECT: &str = "SELECT id, status, height, intent, trade, accepted_at_ms, allow_id_reuse, \
-                      idempotency_key, leaf_index, was_executed, first_expiry FROM submissions";
+                      idempotency_key, leaf_index, was_executed, first_expiry, recorded_height \
+                      FROM submissions";
 
 pub struct Store(Connection);
 
@@ -90,6 +92,7 @@ impl Store {
             height: None,
             leaf_index: None,
             was_executed: false,
+            recorded_height: None,
             intent,
             trade,
             accepted_at,
@@ -167,35 +170,38 @@ impl Store {
         Ok(cursor.map(|Text(cursor)| cursor))
     }
 
-    /// Opens the submissions again whose status depends on a block above `height`, and returns their
-    /// number. A refusal stays, because the member may have booked that trade in another way,
-    /// except that of a trade's last withdrawal, whose terms may be pending again.
-    pub fn reopen_submissions(&mut self, height: Height) -> Result<usize> {
-        let transaction = self.0.transaction()?;
-        // Terms that another process had withdrawn get a withdrawal, so that they are not confirmed again.
-        transaction.execute(
-            "INSERT INTO submissions (identity_hash, trade, intent, allow_id_reuse, \
-             accepted_at_ms, first_expiry, status) \
-             SELECT identity_hash, trade, 'withdraw', 0, ?2, max(first_expiry), 'accepted' \
-             FROM submissions WHERE status = 'withdrawn' AND intent <> 'withdraw' AND height > ?1 \
-             AND NOT EXISTS (SELECT * FROM submissions AS later \
-             WHERE later.identity_hash = submissions.identity_hash AND later.id > submissions.id \
-             AND (later.intent = 'withdraw' OR later.height > submissions.height \
-             OR later.status = 'pending')) GROUP BY trade",
-            [height.0 as i64, Timestamp::now().0 as i64],
-        )?;
-        let count = transaction.execute(
+    /// Selects the submissions whose status depends on a block above `height`.
+    pub fn plan_reopening(&self, height: Height) -> Result<Reopening> {
+        let mut statement = self.0.prepare(&format!(
+            "{SELECT} WHERE status = 'pending' OR (status <> 'accepted' \
+             AND coalesce(height, recorded_height) > ?) ORDER BY identity_hash"
+        ))?;
+        let (mut reopening, mut previous) = (Reopening::default(), None);
+        for row in statement.query_map([height.0 as i64], read_submission)? {
+            let identity = row?.trade.to_identity();
+            if previous.as_ref() != Some(&identity) {
+                reopening.add_history(&self.list_history(&identity)?, height);
+                previous = Some(identity);
+            }
+        }
+        Ok(reopening)
+    }
+
+    /// Applies `reopening`, and forgets the blocks above `height`.
+    pub fn reopen_submissions(&self, reopening: Reopening, height: Height) -> Result<()> {
+        self.begin_transaction()?;
+        for (trade, first_expiry) in reopening.withdrawals {
+            self.insert_submission(trade, Intent::Withdraw, Default::default(), first_expiry)?;
+        }
+        let mut statement = self.0.prepare(
             "UPDATE submissions \
-             SET status = 'accepted', height = NULL, leaf_index = NULL, proof_id = NULL \
-             WHERE status = 'pending' OR (status <> 'accepted' \
-             AND coalesce(height, recorded_height) > ? AND (was_executed \
-             OR (intent = 'withdraw' AND id = (SELECT max(id) FROM submissions AS other \
-             WHERE other.identity_hash = submissions.identity_hash))))",
-            [height.0 as i64],
+             SET status = 'accepted', height = NULL, leaf_index = NULL, proof_id = NULL WHERE id = ?",
         )?;
-        transaction.execute("DELETE FROM blocks WHERE height > ?", [height.0 as i64])?;
-        transaction.commit()?;
-        Ok(count)
+        for id in reopening.ids {
+            statement.execute([id as i64])?;
+        }
+        self.0.execute("DELETE FROM blocks WHERE height > ?", [height.0 as i64])?;
+        self.commit_transaction()
     }
 
     pub fn visit_open_submissions(
@@ -270,6 +276,7 @@ fn read_submission(row: &Row) -> rusqlite::Result<Submission> {
         height: row.get::<_, Option<i64>>(2)?.map(|height| Height(height as u64)),
         leaf_index: row.get(8)?,
         was_executed: row.get(9)?,
+        recorded_height: row.get::<_, Option<i64>>(11)?.map(|height| Height(height as u64)),
         first_expiry: Slot(row.get::<_, i64>(10)? as u64),
         intent: intent.ok_or(FromSqlError::InvalidType)?.0,
         trade: borsh::from_slice(row.get_ref(4)?.as_blob()?).map_err(FromSqlError::other)?,

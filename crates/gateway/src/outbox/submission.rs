@@ -1,14 +1,18 @@
 //! A request that the outbox has accepted, and the rule that recognises a repetition of it.
 
 use std::str::FromStr;
+use std::time::Duration;
 
 use derive_more::Display;
-use hinterland_types::{DateTime, Height, Intent, Outcome, Slot, Trade};
+use hinterland_types::{DateTime, Height, Intent, Outcome, Slot, Timestamp, Trade};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub type SubmissionId = u64;
+
+/// How long a refused withdrawal of a past delivery, which may be mistyped, counts as one of the current trade.
+const REFUSED_WITHDRAWAL_LIFETIME: Duration = Duration::from_hours(1);
 
 /// `accepted` and `pending` change later. Every other status is the submission's one result, except that
 /// the operators can cancel a settled trade.
@@ -39,7 +43,7 @@ pub enum Status {
     OutsideLimits,
     /// A restore of the network has removed a name or a limit that the terms need.
     Invalid,
-    /// It may have settled before a restart, and a party has since revoked this agent. With a
+    /// A party has revoked this agent, and the agent's feed does not show the result. With a
     /// `height`, it has settled, both have revoked this agent, and it may be cancelled.
     Unknown,
 }
@@ -102,6 +106,9 @@ pub struct Submission {
     /// Whether it had been pending or final when it was read, even on an abandoned branch.
     #[serde(skip)]
     pub was_executed: bool,
+    /// The highest verified height when the status was set.
+    #[serde(skip)]
+    pub recorded_height: Option<Height>,
     #[serde(skip)]
     pub options: RequestOptions,
 }
@@ -113,19 +120,29 @@ pub struct RequestOptions {
 }
 
 /// Returns the index in `history`, which holds the submissions of one identity in order, of the one
-/// that a request repeats.
+/// that a request repeats. `time` is not before the chain's.
 pub fn find_repeated_index(
     history: &[Submission],
     trade: &Trade,
     intent: Intent,
     idempotency_key: Option<&str>,
+    time: Timestamp,
+    is_retained_at: impl Fn(&Trade, Timestamp) -> bool,
 ) -> Option<usize> {
     let is_same = |earlier: &Submission| earlier.trade == *trade && earlier.intent == intent;
     if idempotency_key.is_some() {
         let has_key = |s: &Submission| s.options.idempotency_key.as_deref() == idempotency_key;
         // The terms of a withdrawal are those that were pending, which may change between attempts.
+        // Once the identity may be free again, other terms are those of another trade.
+        let is_same_trade = |s: &Submission| {
+            let is_recent = time < s.accepted_at.0 + REFUSED_WITHDRAWAL_LIFETIME;
+            s.status.is_open()
+                || is_retained_at(&s.trade, time)
+                || (s.status.is_refusal() && is_recent)
+        };
         let is_withdrawal = |s: &Submission| [s.intent, intent] == [Intent::Withdraw; 2];
-        return history.iter().position(|s| has_key(s) && (is_same(s) || is_withdrawal(s)));
+        let is_repeated = |s: &Submission| is_same(s) || (is_withdrawal(s) && is_same_trade(s));
+        return history.iter().rposition(|s| has_key(s) && is_repeated(s));
     }
     let index = history.iter().rposition(is_same)?;
     let (earlier, later) = (&history[index], &history[index + 1..]);
@@ -144,12 +161,12 @@ pub fn find_repeated_index(
     is_repetition.then_some(index)
 }
 
-/// Returns the result that the later submission `correction` gives to `trade` if those terms are not
-/// on the ledger, or `None` unless it overtakes them.
-pub fn find_overtaken_status(trade: &Trade, correction: &Submission) -> Option<Status> {
-    match correction.intent {
-        Intent::Withdraw => Some(Status::Retracted),
-        Intent::Replace if correction.trade != *trade => Some(Status::Superseded),
-        _ => None,
-    }
+/// Returns whether `submission` is a withdrawal that ends whichever of the member's terms are pending:
+/// it follows a confirmation in `history` or a restore has abandoned its result, and the terms that it
+/// names have no final result there.
+pub fn has_any_terms(submission: &Submission, history: &[Submission]) -> bool {
+    let mut earlier = history.iter().take_while(|other| other.id < submission.id);
+    submission.intent == Intent::Withdraw
+        && (submission.was_executed || earlier.clone().any(|s| s.intent != Intent::Withdraw))
+        && !earlier.any(|other| other.status.is_final() && other.trade == submission.trade)
 }

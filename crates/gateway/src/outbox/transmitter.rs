@@ -1,85 +1,113 @@
-//! Screens submissions for reused ids, hands them to the client library, and reports its answers.
+//! Takes the sequencer's steps on the network, and reports their answers.
 
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use hinterland_api_types::ErrorCode;
-use hinterland_client::{
-    BulkSubmitter, ChainReader, Client, Objection, ReadError, ReadErrorKind, Resolution,
-    SubmitError, Updates,
-};
-use hinterland_types::{Name, Trade};
+use hinterland_client::{BulkSubmitter, ChainReader, Client, ReadErrorKind, SubmitError, Updates};
+use hinterland_types::{Name, Slot, Trade};
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
-use super::sequencer::{Answer, Dispatch};
+use super::feed_search::search_feed;
+use super::sequencer::{Action, Answer, Dispatch};
 use super::submission::{Status, SubmissionId};
 use super::worker::Command;
 
-const MAX_CONCURRENT_LOOKUPS: usize = 8;
+pub const MAX_CONCURRENT_LOOKUPS: usize = 8;
 const MAX_SCREENED_COUNT: usize = 10_000;
 /// Bounds the requests that the gateway sends to the nodes with the permanent record.
 const MIN_SCREENING_INTERVAL: Duration = Duration::from_millis(4);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-
-type CommandSender = std::sync::mpsc::Sender<Command>;
+/// The pause after a list of the open items grows with its length, which bounds the load of a long one.
+const MIN_LISTING_PAUSE: Duration = Duration::from_secs(1);
+const LISTING_PAUSE_PER_ITEM: Duration = Duration::from_micros(100);
 
 #[derive(Clone)]
-struct Submitter {
-    library: BulkSubmitter,
-    commands: CommandSender,
-}
+struct Reporter(std::sync::mpsc::Sender<Command>);
 
-impl Submitter {
-    fn submit_dispatch(&self, Dispatch { id, trade, intent, .. }: Dispatch) {
-        // After any other error the client has stopped, and so does the gateway.
-        if let Err(SubmitError::InvalidTrade(_)) =
-            self.library.clone().with_intent(intent).submit(trade, id)
-        {
-            self.report_status(id, Status::Invalid);
-        }
+impl Reporter {
+    /// Fails only if the outbox has stopped, and so does the gateway.
+    fn send_command(&self, command: Command) {
+        let _ = self.0.send(command);
     }
 
-    fn report_status(&self, id: SubmissionId, status: Status) {
-        self.report_answer(id, Answer::Status(status, None));
-    }
-
-    fn report_answer(&self, id: SubmissionId, answer: Answer) {
-        let _ = self.commands.send(Command::Record(vec![(id, answer)]));
+    fn report_answers(&self, answers: impl IntoIterator<Item = (SubmissionId, Answer)>) {
+        self.send_command(Command::Record(answers.into_iter().collect()));
     }
 }
 
 pub struct Transmitter {
-    submitter: Submitter,
+    library: BulkSubmitter,
+    reporter: Reporter,
     unscreened: mpsc::UnboundedSender<Vec<Dispatch>>,
-    lookups: mpsc::UnboundedSender<Dispatch>,
+    term_checks: mpsc::UnboundedSender<Dispatch>,
+    /// Separate from `term_checks`, which can wait for an archive, because a withdrawal depends on each.
+    pending_lookups: mpsc::UnboundedSender<Dispatch>,
+    feed_searches: mpsc::UnboundedSender<(SubmissionId, Trade, Slot)>,
+    listing_requests: mpsc::Sender<()>,
 }
 
 impl Transmitter {
     /// Starts the tasks on the current runtime. They send the answers to `commands`.
-    pub fn start(client: &Client, signer: Name, commands: CommandSender) -> Self {
+    pub fn start(
+        client: &Client,
+        signer: Name,
+        commands: std::sync::mpsc::Sender<Command>,
+    ) -> Self {
+        let (reader, reporter) = (client.reader(), Reporter(commands));
         let (update_sender, updates) = mpsc::unbounded_channel();
-        let (unscreened, dispatches) = mpsc::unbounded_channel();
-        tokio::spawn(forward_updates(updates, commands.clone()));
-        let submitter =
-            Submitter { library: client.create_bulk_submitter(update_sender), commands };
-        let reader = client.reader().clone();
-        let (lookups, lookup_receiver) = mpsc::unbounded_channel();
-        tokio::spawn(run_lookups(reader.clone(), signer, lookup_receiver, submitter.clone()));
-        tokio::spawn(screen_dispatches(reader, signer, dispatches, submitter.clone()));
-        Self { submitter, unscreened, lookups }
+        tokio::spawn(forward_updates(reader.clone(), updates, reporter.clone()));
+        let (unscreened, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(screen_dispatches(reader.clone(), signer, receiver, reporter.clone()));
+        let [term_checks, pending_lookups] = std::array::from_fn(|_| {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            tokio::spawn(run_lookups(reader.clone(), signer, receiver, reporter.clone()));
+            sender
+        });
+        let (feed_searches, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(run_feed_searches(reader.clone(), signer, receiver, reporter.clone()));
+        let (listing_requests, receiver) = mpsc::channel(1);
+        tokio::spawn(list_own_terms(client.clone(), signer, receiver, reporter.clone()));
+        Self {
+            library: client.create_bulk_submitter(update_sender),
+            reporter,
+            unscreened,
+            term_checks,
+            pending_lookups,
+            feed_searches,
+            listing_requests,
+        }
     }
 
-    pub fn send_dispatches(&self, mut dispatches: Vec<Dispatch>) {
-        let needs_lookup = |d: &mut Dispatch| d.overtaken_status.is_some() || d.needs_pending_terms;
-        for dispatch in dispatches.extract_if(.., needs_lookup) {
-            let _ = self.lookups.send(dispatch);
+    pub fn send_dispatches(&self, dispatches: Vec<Dispatch>) {
+        let mut unscreened = Vec::new();
+        for dispatch in dispatches {
+            let id = dispatch.id;
+            match dispatch.action {
+                Action::Screen => unscreened.push(dispatch),
+                Action::Send(intent) => {
+                    let result =
+                        self.library.clone().with_intent(intent).submit(dispatch.trade, id);
+                    // After any other error the client has stopped, and so does the gateway.
+                    if let Err(SubmitError::InvalidTrade(_)) = result {
+                        self.reporter.report_answers([(id, Answer::Status(Status::Invalid, None))]);
+                    }
+                }
+                Action::Stop => self.library.stop_trade(dispatch.trade, id),
+                Action::CheckTerms => _ = self.term_checks.send(dispatch),
+                Action::FindPendingTerms => _ = self.pending_lookups.send(dispatch),
+                Action::SearchFeed(slot) => _ = self.feed_searches.send((id, dispatch.trade, slot)),
+            }
         }
-        for dispatch in dispatches.extract_if(.., |dispatch| !dispatch.needs_screening) {
-            self.submitter.submit_dispatch(dispatch);
+        if !unscreened.is_empty() {
+            let _ = self.unscreened.send(unscreened);
         }
-        if !dispatches.is_empty() {
-            let _ = self.unscreened.send(dispatches);
-        }
+    }
+
+    /// A list that starts after this call is reported as [`Command::RecordOwnTerms`].
+    pub fn request_own_terms(&self) {
+        let _ = self.listing_requests.try_send(());
     }
 }
 
@@ -87,7 +115,7 @@ async fn screen_dispatches(
     reader: ChainReader,
     signer: Name,
     mut receiver: mpsc::UnboundedReceiver<Vec<Dispatch>>,
-    submitter: Submitter,
+    reporter: Reporter,
 ) {
     let mut finder = reader.create_result_finder();
     while let Some(mut dispatches) = receiver.recv().await {
@@ -107,16 +135,11 @@ async fn screen_dispatches(
                 Ok(objections) => break objections,
                 Err(error) => tracing::warn!("trades wait for the check of reused ids: {error}"),
             }
-            tokio::time::sleep(RETRY_DELAY).await;
-            // The nodes refuse the lookup once a party has revoked this agent.
-            let _ = reader.refresh_directory().await;
+            sleep(RETRY_DELAY).await;
         };
-        for (dispatch, objection) in dispatches.into_iter().zip(objections) {
-            match objection.as_ref().map(Objection::outcome) {
-                Some(outcome) => submitter.report_status(dispatch.id, outcome.into()),
-                None => submitter.submit_dispatch(dispatch),
-            }
-        }
+        reporter.report_answers(dispatches.iter().zip(objections).map(|(dispatch, objection)| {
+            (dispatch.id, Answer::Screened(objection.map(|objection| objection.outcome().into())))
+        }));
         tokio::time::sleep_until(next_start).await;
     }
 }
@@ -125,73 +148,97 @@ async fn run_lookups(
     reader: ChainReader,
     signer: Name,
     mut receiver: mpsc::UnboundedReceiver<Dispatch>,
-    submitter: Submitter,
+    reporter: Reporter,
 ) {
-    let (reader, submitter) = (&reader, &submitter);
-    let run_lookup = |dispatch: Dispatch| async move {
+    let (reader, reporter) = (&reader, &reporter);
+    let run_lookup = |Dispatch { id, trade, action }| async move {
         let answer = loop {
-            match find_answer(reader, signer, &dispatch).await {
+            let result = match action {
+                Action::CheckTerms => reader.has_terms(signer, &trade).await.map(Answer::HasTerms),
+                _ => (reader.find_pending_terms(signer, &trade.to_identity()).await)
+                    .map(|terms| Answer::PendingTerms(terms.map(Box::new))),
+            };
+            match result {
                 Ok(answer) => break answer,
                 Err(error) if error.kind == ReadErrorKind::Refused(ErrorCode::Forbidden) => {
-                    break Some(Answer::Status(Status::Unauthorised, None));
+                    break Answer::Status(Status::Unauthorised, None);
                 }
                 Err(error) => tracing::warn!("a submission waits for its lookup: {error}"),
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            sleep(RETRY_DELAY).await;
         };
-        match answer {
-            Some(answer) => submitter.report_answer(dispatch.id, answer),
-            None => submitter.submit_dispatch(dispatch),
-        }
+        reporter.report_answers([(id, answer)]);
     };
     let dispatches = stream::poll_fn(|context| receiver.poll_recv(context));
     dispatches.for_each_concurrent(MAX_CONCURRENT_LOOKUPS, run_lookup).await;
 }
 
-/// Returns `None` for corrected terms that the ledger has, so that sending them confirms nothing new.
-async fn find_answer(
-    reader: &ChainReader,
+async fn run_feed_searches(
+    reader: ChainReader,
     signer: Name,
-    Dispatch { trade, overtaken_status, .. }: &Dispatch,
-) -> Result<Option<Answer>, ReadError> {
-    let Some(status) = *overtaken_status else {
-        let terms = reader.find_pending_terms(signer, &trade.to_identity()).await?;
-        return Ok(Some(Answer::PendingTerms(terms.map(Box::new))));
-    };
-    Ok((!is_on_ledger(reader, signer, trade).await?).then_some(Answer::Status(status, None)))
-}
-
-/// The pending terms are read first, so that a trade which becomes final in between is found.
-async fn is_on_ledger(
-    reader: &ChainReader,
-    signer: Name,
-    trade: &Trade,
-) -> Result<bool, ReadError> {
-    let identity = trade.to_identity();
-    if trade.has_party(signer)
-        && let Some(terms) = reader.find_pending_terms(signer, &identity).await?
-    {
-        return Ok(terms == *trade);
+    mut receiver: mpsc::UnboundedReceiver<(SubmissionId, Trade, Slot)>,
+    reporter: Reporter,
+) {
+    let mut requests = Vec::new();
+    while receiver.recv_many(&mut requests, usize::MAX).await > 0 {
+        let first_expiry = requests.iter().map(|request| request.2).min().unwrap_or_default();
+        let submissions = Vec::from_iter(requests.drain(..).map(|(id, trade, _)| (id, trade)));
+        loop {
+            match search_feed(&reader, signer, &submissions, first_expiry).await {
+                Ok(answers) => break reporter.report_answers(answers),
+                Err(error) => tracing::warn!("submissions wait for the agent's feed: {error}"),
+            }
+            sleep(RETRY_DELAY).await;
+        }
     }
-    let receipt = reader.find_trade(&identity).await?.into_receipt();
-    Ok(receipt.is_some_and(|receipt| receipt.trade == *trade))
 }
 
-async fn forward_updates(mut receiver: mpsc::UnboundedReceiver<Updates>, commands: CommandSender) {
-    while let Some(updates) = receiver.recv().await {
-        let Updates { resolutions, pending_tags, over_quota_tags, .. } = updates;
+async fn list_own_terms(
+    client: Client,
+    signer: Name,
+    mut requests: mpsc::Receiver<()>,
+    reporter: Reporter,
+) {
+    while requests.recv().await.is_some() {
+        let items = loop {
+            match client.list_open_items().await {
+                Ok(items) => break items,
+                Err(error) => tracing::warn!("the check for replaced terms has failed: {error}"),
+            }
+            sleep(MIN_LISTING_PAUSE).await;
+        };
+        let pause = MIN_LISTING_PAUSE.max(LISTING_PAUSE_PER_ITEM * items.len() as u32);
+        let own_items = items.into_iter().filter(|item| item.submitter == signer);
+        reporter.send_command(Command::RecordOwnTerms(own_items.map(|item| item.trade).collect()));
+        sleep(pause).await;
+    }
+}
+
+async fn forward_updates(
+    reader: ChainReader,
+    mut receiver: mpsc::UnboundedReceiver<Updates>,
+    reporter: Reporter,
+) {
+    loop {
+        // The terms that a block has made pending must be known before its foreign batches.
+        let updates = tokio::select! {
+            biased;
+            updates = receiver.recv() => updates,
+            () = reader.wait_for_foreign_batch() => {
+                reporter.send_command(Command::RecordForeignBatch);
+                continue;
+            }
+        };
+        let Some(Updates { resolutions, pending_tags, over_quota_tags, superseded_tags, .. }) =
+            updates
+        else {
+            return;
+        };
         let over_quota = over_quota_tags.into_iter().map(|id| (id, Answer::OverQuota));
         let pending =
             pending_tags.into_iter().map(|id| (id, Answer::Status(Status::Pending, None)));
-        let resolved = resolutions.into_iter().map(|(id, r)| (id, convert_resolution(r)));
-        let _ = commands.send(Command::Record(over_quota.chain(pending).chain(resolved).collect()));
-    }
-}
-
-fn convert_resolution(resolution: Resolution) -> Answer {
-    match resolution {
-        Resolution::Final(result) => Answer::Status(result.outcome().into(), Some(result)),
-        other if other.is_superseded() => Answer::Status(Status::Superseded, None),
-        other => Answer::Status(other.outcome().into(), None),
+        let stopped = superseded_tags.into_iter().map(|id| (id, Answer::Stopped));
+        let resolved = resolutions.into_iter().map(|(id, resolution)| (id, resolution.into()));
+        reporter.report_answers(over_quota.chain(pending).chain(stopped).chain(resolved));
     }
 }

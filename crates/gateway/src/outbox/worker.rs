@@ -15,7 +15,7 @@ use super::sequencer::{Answer, Sequencer};
 use super::store::Store;
 use super::submission::{RequestOptions, Status, Submission, SubmissionId, find_repeated_index};
 use super::transmitter::Transmitter;
-use super::{OutboxCounts, OutboxError, WaitCondition};
+use super::{OutboxCounts, OutboxError, WaitCondition, read_latest_time};
 
 /// New confirmations are refused beyond these numbers of submissions. The second bounds the memory.
 const MAX_UNEXECUTED_COUNT: usize = 60_000;
@@ -26,9 +26,20 @@ const MAX_HISTORY_LENGTH: usize = 1_000;
 const MAX_TRANSACTION_DURATION: Duration = Duration::from_millis(100);
 
 pub enum Command {
-    Accept { trades: Vec<Trade>, intent: Intent, options: RequestOptions, caller: Caller },
-    Watch { id: SubmissionId, caller: Caller },
+    Accept {
+        trades: Vec<Trade>,
+        intent: Intent,
+        options: RequestOptions,
+        caller: Caller,
+    },
+    Watch {
+        id: SubmissionId,
+        caller: Caller,
+    },
     Record(Vec<(SubmissionId, Answer)>),
+    RecordForeignBatch,
+    /// The member's pending terms.
+    RecordOwnTerms(Vec<Trade>),
 }
 
 pub struct Caller {
@@ -75,6 +86,9 @@ impl Worker {
     pub fn run(mut self, commands: Receiver<Command>) -> Result<()> {
         loop {
             self.transmitter.send_dispatches(self.sequencer.take_dispatches(Instant::now()));
+            if self.sequencer.take_listing_request() {
+                self.transmitter.request_own_terms();
+            }
             self.counts.send_replace(OutboxCounts {
                 open_count: self.sequencer.count_open(),
                 unexecuted_count: self.sequencer.count_unexecuted(),
@@ -102,10 +116,13 @@ impl Worker {
                     replies.push((Ok(Vec::from_iter(self.store.find_submission(id)?)), caller));
                 }
                 Command::Record(answers) => {
+                    let time = read_latest_time(&self.reader);
                     for (id, answer) in answers {
-                        self.sequencer.handle_answer(now, id, answer);
+                        self.sequencer.handle_answer((now, time), id, answer);
                     }
                 }
+                Command::RecordForeignBatch => self.sequencer.record_foreign_batch(),
+                Command::RecordOwnTerms(trades) => self.sequencer.handle_own_terms(&trades),
             }
             if now.elapsed() > MAX_TRANSACTION_DURATION {
                 break;
@@ -167,18 +184,22 @@ impl Worker {
         }
         let expiry_slot =
             self.reader.chain().get_slot_at(self.reader.get_chain_time() + BATCH_LIFETIME);
+        let time = read_latest_time(&self.reader);
+        let is_retained_at = |trade: &Trade, time| self.reader.is_retained_at(trade, time);
         let mut submissions = Vec::with_capacity(trades.len());
         for trade in trades {
             let (history, _) = histories.get_mut(&trade.to_identity()).expect("it has been read");
             let key = options.idempotency_key.as_deref();
-            if let Some(index) = find_repeated_index(history, &trade, intent, key) {
+            if let Some(index) =
+                find_repeated_index(history, &trade, intent, key, time, is_retained_at)
+            {
                 submissions.push(history[index].clone());
                 continue;
             }
             let first_expiry = self.sequencer.select_first_expiry(expiry_slot, history.last());
             let submission =
                 self.store.insert_submission(trade, intent, options.clone(), first_expiry)?;
-            self.sequencer.insert_submission(&submission);
+            self.sequencer.insert_submission(&submission, history);
             history.reserve_exact(1);
             history.push(submission.clone());
             submissions.push(submission);

@@ -8,15 +8,14 @@ use hinterland_types::{Name, Outcome};
 
 use super::Args;
 use super::receipts::ReceiptOutput;
-use super::statuses::TradeStatus;
+use super::sender::FileSender;
 
 /// Turns each row that was withdrawn into a withdrawal, and refuses one whose identity had other terms.
 pub async fn mark_corrected_rows(
     args: &Args,
     (reader, name): (&ChainReader, Name),
     trades: &TradeList,
-    output: &ReceiptOutput<'_>,
-    statuses: &mut [TradeStatus],
+    FileSender { output, statuses, withdrawals, .. }: &mut FileSender<'_>,
 ) -> Result<()> {
     let chain = reader.chain();
     let ReceiptOutput::Directory { directory, verifier, .. } = output else { return Ok(()) };
@@ -38,7 +37,9 @@ pub async fn mark_corrected_rows(
         }
         let (identity, path) = (trade.to_identity(), path.display());
         let change = if (receipt.result, receipt.submitter) == (Outcome::Withdrawn, name) {
-            status.is_withdrawal = true;
+            // The kept blocks may hold terms that the member had replaced before the withdrawal.
+            withdrawals
+                .insert(index, reader.find_pending_terms(name, &identity).await?.unwrap_or(trade));
             "that it was withdrawn, so the row is withdrawn again"
         } else if reader.has_terms(name, &trade).await? {
             "other terms than the ledger has now; repeat that correction if the row is pending"
@@ -48,7 +49,7 @@ pub async fn mark_corrected_rows(
         };
         eprintln!(
             "trade {identity}: the abandoned receipt {path} shows {change}. To confirm the row \
-             as it is, move that receipt out of the directory"
+             as it is, unless the trade has a final result by now, move that receipt out of the directory"
         );
     }
     Ok(())

@@ -172,7 +172,7 @@ async fn submit_file(
             sender.statuses[index].outcome = Some(outcome);
         }
         let member = (client.reader(), name);
-        mark_corrected_rows(args, member, trades, &sender.output, &mut sender.statuses).await?;
+        mark_corrected_rows(args, member, trades, sender).await?;
         anyhow::Ok(client)
     };
     let client = tokio::select! {

@@ -1,11 +1,12 @@
 //! Sends the trades of a file, and follows them until they are resolved, a timeout or a signal.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use hinterland_client::{Client, Resolution, SubmitError, Updates};
 use hinterland_trade_import::TradeList;
-use hinterland_types::{Intent, Name, Outcome};
+use hinterland_types::{Intent, Name, Outcome, Trade};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -24,6 +25,8 @@ pub struct FileSender<'a> {
     started_at: std::time::Instant,
     trades: &'a TradeList,
     pub statuses: Vec<TradeStatus>,
+    /// The terms to withdraw in place of a row whose withdrawal a restore has abandoned, by its index.
+    pub withdrawals: BTreeMap<usize, Trade>,
     pub output: ReceiptOutput<'a>,
     /// The first error in saving a receipt.
     pub write_error: Option<anyhow::Error>,
@@ -45,6 +48,7 @@ impl<'a> FileSender<'a> {
             started_at,
             trades,
             statuses,
+            withdrawals: BTreeMap::new(),
             output,
             write_error: None,
             unanswered_count: 0,
@@ -73,9 +77,10 @@ impl<'a> FileSender<'a> {
         loop {
             while unsent_count > 0 && self.unexecuted_count < MAX_UNEXECUTED_TRADES {
                 if self.statuses[next_index].outcome.is_none() {
-                    let trade = self.trades.get_trade(next_index);
-                    let is_withdrawal = self.statuses[next_index].is_withdrawal;
-                    let submitter = if is_withdrawal { &withdrawer } else { &submitter };
+                    let (submitter, trade) = match self.withdrawals.remove(&next_index) {
+                        Some(trade) => (&withdrawer, trade),
+                        None => (&submitter, self.trades.get_trade(next_index)),
+                    };
                     if let Err(error) = submitter.submit(trade, next_index as u64) {
                         let cause = describe_error(client, error);
                         eprintln!("error: {unsent_count} trades are not sent: {cause}");

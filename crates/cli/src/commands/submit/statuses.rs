@@ -17,8 +17,6 @@ pub struct TradeStatus {
     pub receipt_height: Height,
     /// Whether the ledger has executed it, even if it waits for quota.
     pub has_answer: bool,
-    /// Whether the row is sent as a withdrawal, because a restore has abandoned the earlier one.
-    pub is_withdrawal: bool,
     pub is_superseded: bool,
     pub is_cancelled: bool,
 }

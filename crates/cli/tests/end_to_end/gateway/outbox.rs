@@ -86,14 +86,14 @@ fn a_withdrawal_that_overtakes_a_replacement_withdraws_the_terms_of_another_proc
     let buyer = Gateway::start(&workspace, "utility-000", "");
     let nodes = workspace.list_node_names().join(" ");
     kill_nodes(&workspace, &nodes);
-    // The replacement is queued behind the confirmation, which the stopped nodes cannot execute.
+    // No terms leave, because the stopped nodes cannot check their id.
     for (method, price) in [("POST", "1"), ("PUT", "50")] {
         buyer.api.send_request(method, "/v1/trades?wait=accepted", &create_trade("T", price), 202);
     }
     let path = format!("/v1/trades?wait=accepted&{}", format_identity("T"));
     buyer.api.send_request("DELETE", &path, &Value::Null, 202);
     start_nodes(&workspace, &nodes);
-    buyer.api.wait_for_statuses(&["mismatch", "superseded", "withdrawn"]);
+    buyer.api.wait_for_statuses(&["superseded", "superseded", "withdrawn"]);
     assert_eq!(buyer.api.get_json("/v1/submissions/3/receipt")["trade"]["price_per_mwh"], "60.00");
 }
 
@@ -102,15 +102,73 @@ fn corrected_terms_do_not_settle_after_the_correction_is_refused() {
     let workspace = start_small_devnet();
     let [buyer, seller] = ["utility-000", "utility-001"].map(|n| Gateway::start(&workspace, n, ""));
     seller.api.send_request("POST", "/v1/trades", &create_trade("T", "500"), 202);
-    // The later requests are queued behind the first, which the stopped nodes cannot execute.
+    // No terms leave, because the stopped nodes cannot check their id.
     let nodes = workspace.list_node_names().join(" ");
     kill_nodes(&workspace, &nodes);
     for (method, price) in [("POST", "1"), ("POST", "500"), ("PUT", "50")] {
         buyer.api.send_request(method, "/v1/trades?wait=accepted", &create_trade("T", price), 202);
     }
     start_nodes(&workspace, &nodes);
-    buyer.api.wait_for_statuses(&["mismatch", "superseded", "mismatch"]);
+    buyer.api.wait_for_statuses(&["superseded", "superseded", "mismatch"]);
     assert_eq!(seller.api.list_statuses(), ["pending"]);
+}
+
+#[test]
+fn terms_that_are_withdrawn_in_an_outage_are_not_sent_after_it() {
+    let workspace = start_small_devnet();
+    let [buyer, seller] = ["utility-000", "utility-001"].map(|n| Gateway::start(&workspace, n, ""));
+    seller.api.send_request("POST", "/v1/trades", &create_trade("T", "1"), 202);
+    let nodes = workspace.list_node_names().join(" ");
+    kill_nodes(&workspace, &nodes);
+    buyer.api.send_request("POST", "/v1/trades?wait=accepted", &create_trade("T", "1"), 202);
+    let path = format!("/v1/trades?wait=accepted&{}", format_identity("T"));
+    buyer.api.send_request("DELETE", &path, &Value::Null, 202);
+    start_nodes(&workspace, &nodes);
+    buyer.api.wait_for_statuses(&["retracted", "not_pending"]);
+    assert_eq!(seller.api.list_statuses(), ["pending"]);
+}
+
+#[test]
+fn a_rotation_does_not_revive_terms_that_another_process_has_replaced() {
+    let workspace = start_small_devnet();
+    let mut buyer = Gateway::start(&workspace, "utility-000", "");
+    let trades = json!(["replaced", "kept"].map(|trade_id| create_trade(trade_id, "1")));
+    buyer.api.send_request("POST", "/v1/trades/bulk", &trades, 202);
+    workspace.write_trades("trades.csv", &[("replaced", "60")]);
+    let arguments = "--dir net --as utility-000 --receipts out --timeout-s 3 --replace trades.csv";
+    workspace.run_command(&format!("submit {arguments}"), 1);
+    buyer.api.wait_for_statuses(&["superseded", "pending"]);
+    workspace.run_command("keygen --role participant --output rotated", 0);
+    workspace.apply_action("rotate-key utility-000 --public-key rotated.public.json");
+    buyer.wait_for_failure();
+
+    let buyer = Gateway::start(&workspace, "utility-000", "--key rotated.secret.json");
+    let seller = Gateway::start(&workspace, "utility-001", "");
+    seller.api.send_request("POST", "/v1/trades/bulk", &trades, 202);
+    buyer.api.wait_for_statuses(&["superseded", "settled"]);
+    seller.api.wait_for_statuses(&["pending", "settled"]);
+}
+
+#[test]
+fn an_agent_that_is_revoked_while_it_is_down_reports_the_results_of_its_trades_in_flight() {
+    let workspace = start_small_devnet();
+    let agent = Gateway::start(&workspace, "exchange", "");
+    let settled =
+        agent.api.send_request("POST", "/v1/trades?timeout_s=60", &create_trade("T", "1"), 200);
+    let path = agent.directory.join("outbox.sqlite");
+    drop(agent);
+    // This is the file of a gateway that was killed before the result arrived.
+    let update = "UPDATE submissions SET status = 'accepted', was_executed = 0, height = NULL, \
+                  recorded_height = NULL, leaf_index = NULL, proof_id = NULL";
+    rusqlite::Connection::open(path).unwrap().execute(update, ()).unwrap();
+    for party in ["utility-000", "utility-001"] {
+        workspace.apply_action(&format!("revoke-agent {party} exchange"));
+    }
+    let agent = Gateway::start(&workspace, "exchange", "");
+    agent.api.wait_for_statuses(&["settled"]);
+    assert_eq!(agent.api.get_json("/v1/submissions/1"), settled);
+    workspace.write_file("T.json", &agent.api.get_json("/v1/submissions/1/receipt").to_string());
+    workspace.run_command("verify --genesis net/genesis.json T.json", 0);
 }
 
 #[test]

@@ -337,15 +337,17 @@ fn rerun_after_a_restore_does_not_confirm_rows_whose_correction_has_a_receipt() 
         let command = format!("submit --dir net --as {name} --receipts {name} --timeout-s 3");
         workspace.run_command(&format!("{command} {arguments}"), status)
     };
-    workspace.write_trades("kept.csv", &[("kept", "1")]);
+    workspace.write_trades("kept.csv", &[("kept", "1"), ("corrected", "1")]);
     workspace.write_trades("old.csv", &[("kept", "1"), ("withdrawn", "1"), ("replaced", "1")]);
     workspace.write_trades("new.csv", &[("replaced", "2")]);
     submit("utility-000", "kept.csv", 1);
     back_up_network(&workspace);
     submit("utility-000", "old.csv", 1);
+    workspace.write_trades("corrected.csv", &[("corrected", "2")]);
+    submit("utility-000", "--replace corrected.csv", 1);
     let options =
         "--as utility-000 --receipts utility-000 --buyer utility-000 --seller utility-001";
-    workspace.run_command(&format!("withdraw --dir net {options} kept withdrawn"), 0);
+    workspace.run_command(&format!("withdraw --dir net {options} kept withdrawn corrected"), 0);
     submit("exchange", "new.csv", 0);
     submit("utility-000", "--replace new.csv", 0);
 
@@ -358,6 +360,7 @@ fn rerun_after_a_restore_does_not_confirm_rows_whose_correction_has_a_receipt() 
         let results = submit("utility-000", "old.csv", 1);
         assert_eq!(results.list_results(), ["withdrawn", "not_pending", "conflict"]);
     }
+    assert_eq!(submit("utility-000", "corrected.csv", 1).list_results(), ["withdrawn"]);
     assert_eq!(
         submit("utility-001", "old.csv", 1).list_results(),
         ["conflict", "pending", "pending"]

@@ -231,3 +231,14 @@ fn delayed_replacement_joins_no_batch_that_ranks_below_the_terms_that_it_replace
     harness.pending_tags.sort();
     assert_eq!(harness.pending_tags, [0, 1, 2, 3]);
 }
+
+#[test]
+fn confirmation_ranks_at_its_signature_if_the_blocks_may_precede_a_stall() {
+    let mut harness = Harness::without_block(Default::default(), Default::default());
+    harness.is_system_time_ahead = true;
+    harness.submit_trade(harness.create_trade("x", 50), 0);
+    harness.finalize_block(20, &[]);
+    harness.finalize_block(21, &[]);
+    harness.run_until(12_000);
+    assert_eq!(harness.sent[0].batch.intent(), Intent::Confirm);
+}

@@ -224,7 +224,7 @@ impl Harness {
             }
         }));
         let (chain, height) = (&self.fixture.chain, view.block().height);
-        let refusals = CheckedRefusals::new(chain, reads.refusals, &pending_trades, height);
+        let refusals = CheckedRefusals::new((chain, &[]), reads.refusals, &pending_trades, height);
         tracker.apply_checked_refusals(refusals, updates);
         let checked = tracker.take_required_reads().searches;
         for (queued, resolution) in reads.searches.into_iter().chain(checked) {

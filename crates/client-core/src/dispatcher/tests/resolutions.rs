@@ -288,3 +288,13 @@ fn old_terms_get_a_search_if_the_next_trade_settles_in_the_block_that_refuses_th
     assert_eq!(harness.list_outcomes(), [(0, Settled), (1, Conflict)]);
     assert_eq!(harness.searched_tags, [1]);
 }
+
+#[test]
+fn settlement_that_may_precede_the_call_is_checked_for_a_cancellation() {
+    let mut harness = Harness::new();
+    let trade = harness.create_trade("x", 50);
+    harness.submit_trade(trade.clone(), 0);
+    let earlier = harness.fixture.sign_batch(trade.buyer, Slot(100), vec![trade.clone()]);
+    harness.finalize_block(2, &[earlier, harness.sign_as_seller(trade)]);
+    assert_eq!((harness.resolutions.len(), harness.duplicates.len()), (0, 1));
+}

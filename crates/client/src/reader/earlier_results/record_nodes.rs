@@ -1,12 +1,15 @@
 //! Selects the nodes that keep the permanent record, and sends one request to two of them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use hinterland_api_types::ErrorCode;
 use hinterland_types::MIN_ARCHIVE_COUNT;
 use hinterland_types::{NodeId, Role};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -33,6 +36,8 @@ pub struct RecordNodes<'a> {
     /// These have not proven a claim within a grace period, and get no other.
     pub overdue_provers: BTreeSet<NodeId>,
     last_failure: Option<(NodeId, NodeError)>,
+    /// Notified when a node answers `forbidden`, as after the revocation of an agent.
+    pub refusal: Arc<Notify>,
 }
 
 impl<'a> RecordNodes<'a> {
@@ -47,6 +52,7 @@ impl<'a> RecordNodes<'a> {
             probes: JoinSet::new(),
             overdue_provers,
             last_failure: None,
+            refusal: Arc::default(),
         }
     }
 
@@ -104,6 +110,9 @@ impl<'a> RecordNodes<'a> {
 
     pub fn record_failure(&mut self, node: NodeId, error: NodeError) {
         tracing::debug!(%node, %error, "a lookup of identities failed");
+        if matches!(&error, NodeError::Refused(response) if response.code == ErrorCode::Forbidden) {
+            self.refusal.notify_one();
+        }
         self.failed_nodes.insert(node);
         self.last_failure = Some((node, error));
     }

@@ -105,7 +105,8 @@ impl Cluster {
             let items = list_open_items(&block.view, client.name);
             let own_items = items.iter().filter(|item| item.submitter == client.name);
             let own_trades = Vec::from_iter(own_items.map(|item| item.trade.clone()));
-            let checked = CheckedRefusals::new(&chain, reads.refusals, &own_trades, header.height);
+            let checked =
+                CheckedRefusals::new((&chain, &[]), reads.refusals, &own_trades, header.height);
             tracker.apply_checked_refusals(checked, &mut updates);
             if reads.needs_open_items {
                 let trades = Vec::from_iter(items.into_iter().map(|item| item.trade));
