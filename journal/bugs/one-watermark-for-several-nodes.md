@@ -5,6 +5,8 @@
 **Fix.** A node with a configured path or a symbolic link records its name and chain in `PATH.owner`, and `init`, `run` and `restore` refuse the file of another. The default path needs no owner, because it derives from the key file.
 A field in the watermark itself was rejected, because the previous release must still read that file.
 
+A tester (a model) then showed that `upgrade stage` accepted such a configuration, so one node of each host exited at the switch and the chain halted. `run --check` now claims the file too, which fails the staging.
+
 **Cost.** Of the nodes that share a path today, only the first starts.
 
 **Test.** `watermark_of_another_node_is_refused`.

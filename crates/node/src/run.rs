@@ -74,10 +74,11 @@ fn start_staged_release(config: &NodeConfig) -> Result<(), NodeError> {
 }
 
 /// Checks that this binary accepts the configuration, the keys and the stored formats of a node. It
-/// modifies nothing, so the node may be running.
+/// writes only the owner of a configured watermark, so the node may be running.
 pub fn check_node(config: &NodeConfig) -> Result<(), NodeError> {
     let (chain, _) = load_chain(config)?;
     check_data_release(config)?;
+    crate::watermark::claim_watermark(config)?;
     config.history.object_store.iter().try_for_each(ObjectStoreConfig::validate)?;
     hinterland_storage::check_log_formats(&config.data_directory, chain.id(), config.node)?;
     config.get_state_directory().inspect_checkpoints(&chain)?;

@@ -237,7 +237,9 @@ impl Watermark {
     /// of that record and its owner.
     pub fn claim_file(path: &Path, owner: &str) -> io::Result<(PathBuf, String)> {
         let owner_path = resolve_symbolic_links(path).with_added_extension("owner");
-        let mut file = File::options().create(true).append(true).open(&owner_path)?;
+        // A check that ran as root may have created the file.
+        let file = File::options().create(true).append(true).open(&owner_path);
+        let mut file = file.or_else(|_| File::open(&owner_path))?;
         file.lock()?;
         let content = String::from_utf8_lossy(&fs::read(&owner_path)?).into_owned();
         // A line without its end is a torn write.

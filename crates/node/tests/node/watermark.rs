@@ -226,6 +226,10 @@ fn watermark_of_another_node_is_refused() {
     });
     init_node(&config).unwrap();
     run_and_vote(&network, &config, 1);
+    // The previous release records no owner, and runs this check before an upgrade.
+    fs::remove_file(network.get_path("watermark.owner")).unwrap();
+    hinterland_node::check_node(&config).unwrap();
+    assert!(matches!(hinterland_node::check_node(&other), Err(NodeError::SharedWatermark { .. })));
     assert!(matches!(init_node(&other), Err(NodeError::SharedWatermark { .. })));
     let error = network.start_node(other, hinterland_consensus::create_node).wait_for_failure();
     assert!(error.to_string().contains("belongs to validator-0"), "{error}");
