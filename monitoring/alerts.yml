@@ -25,6 +25,13 @@ groups:
             {{- .Labels.subject }} {{ end }}
           runbook: docs/reference/monitoring.md#quorumlost
 
+      - alert: Forked
+        expr: hinterland:problem{kind="forked"}
+        labels: {severity: page}
+        annotations:
+          summary: "The chain has forked, and is halted until a restore"
+          runbook: docs/reference/monitoring.md#forked
+
       - alert: NoProducer
         expr: hinterland:problem{kind="no_producer"}
         labels: {severity: page}

@@ -13,7 +13,7 @@ use hinterland_fuzz::restore::{RESTORED_CHAIN, create_valid_plan};
 use hinterland_fuzz::{BLOCKS, FIXTURE, HEARTBEAT, iter_compact_results, iter_proven_results};
 use hinterland_simulator::{Cluster, ClusterConfig, Partition};
 use hinterland_trust::{TrustState, TrustedBlock, encode_state};
-use hinterland_types::{
+use hinterland_types::{BranchProof, ForkProof, 
     AdminAction, BlockRef, Epoch, NodeId, PackedBlock, QuarterHour, QuorumCertificate, Role,
     SessionId, Signature, Timestamp, Trade, View, encode,
 };
@@ -86,6 +86,7 @@ fn write_message_seeds() {
         heights: Default::default(),
         timestamp: Timestamp(0),
     };
+    let branch = BranchProof::Finality(FIXTURE.prove_finality(&block));
     let messages = [
         Message::Complaint,
         Message::Resume,
@@ -96,6 +97,7 @@ fn write_message_seeds() {
         Message::ProposedBlock { view: View::default(), block: block.to_ref() },
         Message::ArchiveStatus(status, Signature::ZERO),
         Message::EpochRequest(Epoch(0)),
+        Message::ForkProof(ForkProof([branch.clone(), branch]).into()),
         Message::Data(DataMessage::Batches(
             Item::Batches((height, block_id), vec![0]),
             block.batches().to_vec(),

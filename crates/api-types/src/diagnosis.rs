@@ -86,10 +86,11 @@ pub enum ProblemKind {
     ObjectStoreUnavailable,
     DamagedObjects,
     SharedObjectStore,
+    Forked,
 }
 
 impl ProblemKind {
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::NotMember,
         Self::Isolated,
         Self::GenesisInFuture,
@@ -113,6 +114,7 @@ impl ProblemKind {
         Self::ObjectStoreUnavailable,
         Self::DamagedObjects,
         Self::SharedObjectStore,
+        Self::Forked,
     ];
 }
 

@@ -11,6 +11,7 @@ use crate::activation::Activation;
 use crate::context::Context;
 use crate::epochs::RestoreMonitor;
 use crate::fallback::Fallback;
+use crate::forks::ForkAnnouncer;
 use crate::leader::Leader;
 use crate::producer::{Producer, handle_submission};
 use crate::replica::{Archives, Demand, Replica};
@@ -22,6 +23,7 @@ pub(crate) struct Components {
     pub replica: Replica,
     pub archives: Archives,
     pub restores: RestoreMonitor,
+    pub forks: ForkAnnouncer,
     pub activation: Activation,
     pub fallback: Fallback,
     pub validator: Option<Validator>,
@@ -63,6 +65,9 @@ impl Components {
                     tracing::debug!(%error, "a fetched epoch proof does not verify");
                 }
             }
+            Event::ForkProofRead(proof) => {
+                replica.certificates_mut().insert_fork_proof(context.chain, proof);
+            }
             Event::ChangePending(pending) => {
                 self.activation = Activation::new(context.chain, pending)
             }
@@ -71,6 +76,9 @@ impl Components {
             }
             Event::PeerConnected(peer) => {
                 epochs::send_start_proof(context, context.chain, peer);
+                if let Some(proof) = replica.certificates().fork_proof() {
+                    context.send(peer, Message::ForkProof(proof.clone()));
+                }
                 context.data.handle_connection(peer);
                 self.fallback.handle_connection(context, replica, peer);
                 if let Some(Leader { proposer: Some(proposer), heartbeats, .. }) = &mut self.leader
@@ -93,6 +101,7 @@ impl Components {
             }
             Event::BatchSubmitted { request_id, batch } => {
                 let result = match self.producer {
+                    Some(_) if replica.is_halted() => Err(SubmissionError::Syncing),
                     Some(_) => handle_submission(context, replica, batch),
                     None => Err(SubmissionError::NotProducer),
                 };
@@ -159,8 +168,18 @@ impl Components {
         );
     }
 
-    /// Lets every component act on the current state, in the order in which a block passes them.
+    /// Lets every component act on the current state. A halted node only announces its fork proof.
     pub fn poll_components(&mut self, context: &mut Context) {
+        if !self.replica.is_halted() {
+            self.poll_roles(context);
+        }
+        if let Some(proof) = self.replica.certificates().fork_proof() {
+            self.forks.announce_proof(context, proof);
+        }
+    }
+
+    /// Polls the replica and the roles in the order in which a block passes them.
+    fn poll_roles(&mut self, context: &mut Context) {
         let Self { replica, fallback, validator, leader, producer, .. } = self;
         if let Some(leader) = leader {
             leader.aggregate_signatures(context, replica.certificates_mut());

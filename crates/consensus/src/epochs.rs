@@ -83,6 +83,7 @@ fn find_message_epoch(message: &Message) -> Option<Epoch> {
         Message::Status(status) => status.progress.high_qc.data.epoch,
         Message::RecoveryCertificate(certificate) => certificate.progress.high_qc.data.epoch,
         Message::Evidence(evidence) => evidence.get_epoch(),
+        Message::ForkProof(proof) => proof.get_epoch(),
         Message::FallbackBlock(signed) => signed.header.epoch,
         Message::Item(item) => item.get_epoch(),
         Message::Lock(qc) => qc.data.epoch,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use hinterland_dissemination::{Statistics, VerificationReport, VerificationTask};
 use hinterland_types::{
-    ArchivedHeights, Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof, Hash,
-    Height, NodeId, NodeKeys, NodeStatus, Nonce, PendingChange, ReadinessSignature, Regions,
-    Restore, SafetyRecord, SubmissionError, TopologyScale,
+    ArchivedHeights, Batch, Block, Chain, Directory, EpochProof, Evidence, FinalityProof,
+    ForkProof, Hash, Height, NodeId, NodeKeys, NodeStatus, Nonce, PendingChange,
+    ReadinessSignature, Regions, Restore, SafetyRecord, SubmissionError, TopologyScale,
 };
 
 use crate::{
@@ -91,6 +91,8 @@ pub enum Event {
     },
     /// An unverified proof that did not come from a peer.
     EpochProofFetched(Arc<EpochProof>),
+    /// An unverified proof from the node's store. The node ignores one of another epoch.
+    ForkProofRead(Arc<ForkProof>),
     /// The node's keys in the epoch of the latest [`Action::EnterEpoch`], if they differ from those
     /// that it holds. Until then it neither votes nor leads.
     KeysLoaded(Box<NodeKeys>),
@@ -159,8 +161,12 @@ pub enum Action {
     /// Makes the epoch proofs of the chain durable before every later write, and connects to the
     /// nodes of its epoch.
     EnterEpoch(Arc<Chain>),
-    /// A verified proof contradicts the node's final block at `height`. The driver stores the epoch
-    /// proofs of `chain`, so that a restart resumes no ended epoch, and exits. No action follows.
+    /// The node has halted until its epoch ends. Every later start begins with an
+    /// [`Event::ForkProofRead`] of this proof.
+    StoreForkProof(Arc<ForkProof>),
+    /// A verified proof contradicts the node's final block at `height`, and no fork proof of the current
+    /// epoch follows from it. The driver stores the epoch proofs of `chain`, so that a restart resumes no
+    /// ended epoch, and exits. No action follows.
     ReportFork {
         chain: Arc<Chain>,
         height: Height,

@@ -40,6 +40,7 @@ mod epochs;
 mod executor;
 mod fallback;
 mod fault;
+mod forks;
 mod heartbeat;
 mod history;
 mod interface;

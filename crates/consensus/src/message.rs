@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_dissemination::{DataMessage, TrafficClass};
 use hinterland_types::{
     AggregateSignature, ArchivedHeights, Block, BlockHeader, BlockId, BlockRef, Epoch, EpochProof,
-    Evidence, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, ProducerIndex, QuorumCertificate,
-    ReadinessSignature, Signable, Signature, SignatureShare, SignedHeader, SignedProposal, Slot,
-    Term, TimeoutCertificate, Timestamp, View, Vote,
+    Evidence, ForkProof, Hash, Height, MAX_BLOCK_BYTES, NodeId, Nonce, ProducerIndex,
+    QuorumCertificate, ReadinessSignature, Signable, Signature, SignatureShare, SignedHeader,
+    SignedProposal, Slot, Term, TimeoutCertificate, Timestamp, View, Vote,
 };
 
 use crate::{
@@ -116,6 +116,8 @@ pub enum Message {
     },
     /// From a validator whose relayed heartbeats are late, to the leader.
     HeartbeatRequest,
+    /// From a halted node to its peers.
+    ForkProof(Arc<ForkProof>),
 }
 
 impl Message {
@@ -129,6 +131,7 @@ impl Message {
             Self::Block(_)
             | Self::FinalizedBlocks(_)
             | Self::Evidence(_)
+            | Self::ForkProof(_)
             | Self::BulkHeartbeat
             | Self::Snapshot { .. } => TrafficClass::Bulk,
             Self::LeaderHeartbeat { .. }

@@ -14,6 +14,7 @@ use crate::components::Components;
 use crate::context::Context;
 use crate::epochs::{Membership, RestoreMonitor, may_receive};
 use crate::fallback::Fallback;
+use crate::forks::ForkAnnouncer;
 use crate::leader::Leader;
 use crate::producer::Producer;
 use crate::replica::{Archives, Replica};
@@ -93,6 +94,7 @@ impl Node {
                 replica,
                 archives,
                 restores: RestoreMonitor::default(),
+                forks: ForkAnnouncer::default(),
                 activation: Activation::default(),
                 fallback,
                 validator: None,

@@ -58,6 +58,7 @@ pub(crate) struct Dispatcher {
     pub jobs: std::sync::mpsc::Sender<Job>,
     pub verifications: std::sync::mpsc::Sender<VerificationTask>,
     pub writes: WriteQueue,
+    pub health: Arc<LocalHealth>,
     pub metrics: Arc<Metrics>,
     pub block_timer: BlockTimer,
     pub replies: BTreeMap<u64, Reply>,
@@ -189,6 +190,10 @@ impl Dispatcher {
                 self.history.push_statement(archive, heights)
             }
             Action::EnterEpoch(chain) => self.epochs.enter_epoch(chain),
+            Action::StoreForkProof(proof) => {
+                self.health.set_fork_proof(proof.clone());
+                self.writes.push_write(Write::ForkProof(proof));
+            }
             Action::ReportFork { chain, height } => self.epochs.stop_after_fork(chain, height),
             Action::ReportRestore(restore) => {
                 let (next_epoch, start_height) = (restore.next_epoch, restore.start_block.height);

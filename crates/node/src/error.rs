@@ -57,10 +57,10 @@ pub enum NodeError {
     )]
     AlreadyInitialised { data_directory: PathBuf, entry: PathBuf },
     #[error(
-        "a verified proof contradicts the final block at height {height}, so the chain has forked; if \
-         the other nodes finalize blocks, move data_directory aside and start again, but keep it: it \
-         may hold the only copy of some blocks, and an archive's that of the pruned ones; if they \
-         were restored, run `hinterland restore install` with their certificate instead"
+        "a verified proof contradicts the final block at height {height}, so the chain has forked; \
+         keep data_directory, which may hold the only copy of settled trades, and tell the operators, \
+         who select a branch with `hinterland restore`; if they have, run `hinterland restore install` \
+         with their certificate"
     )]
     Fork { height: Height },
     #[error(

@@ -11,7 +11,8 @@ use hinterland_history::{BlockMap, Fork, History, HistoryAction, Observation, Re
 use hinterland_ledger::LedgerView;
 use hinterland_storage::{StorageError, Store, StoreReader};
 use hinterland_types::{
-    ArchivedHeights, BlockRef, Chain, Directory, EpochRegistry, Height, LostBlocks, NodeId, clock,
+    ArchivedHeights, BlockRef, BranchProof, Chain, Directory, EpochRegistry, FinalityProof,
+    ForkProof, Height, LostBlocks, NodeId, clock,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -206,8 +207,10 @@ impl HistoryThread {
             HistoryInput::Answer { blocks, directory, permit } => {
                 let blocks = select_verified_blocks(&self.epochs.get_chain(), &directory, &blocks);
                 let map = self.log.get_block_map();
-                let repair =
-                    self.run_step(&map, |history, view| history.select_repair(view, blocks))?;
+                let proofs = Vec::from_iter(blocks.iter().map(|block| block.proof.clone()));
+                let repair = self
+                    .run_step(&map, |history, view| history.select_repair(view, blocks))
+                    .or_else(|fork| self.report_fork(fork, proofs).map(|()| None))?;
                 if let Some(repair) = repair {
                     self.is_repairing = true;
                     self.writes.push_write(Write::Repair { repair, _permit: permit });
@@ -219,7 +222,9 @@ impl HistoryThread {
 
     fn poll_actions(&mut self) -> Result<Vec<HistoryAction>, NodeError> {
         let blocks = self.log.get_block_map();
-        let actions = self.run_step(&blocks, History::poll_actions)?;
+        let actions = self
+            .run_step(&blocks, History::poll_actions)
+            .or_else(|fork| self.report_fork(fork, Vec::new()).map(|()| Vec::new()))?;
         let missing_block_count = blocks.count_missing_blocks();
         let is_backfill_paused = self.history.is_backfill_paused();
         if is_backfill_paused && !self.health.get_history().is_backfill_paused {
@@ -240,12 +245,30 @@ impl HistoryThread {
         Ok(actions)
     }
 
+    /// Halts the protocol if the keys of the current epoch have signed both the stored block at `height`
+    /// and a conflicting child, which is stored or among `fetched_proofs`. Fails otherwise.
+    fn report_fork(
+        &self,
+        Fork { height }: Fork,
+        fetched_proofs: Vec<FinalityProof>,
+    ) -> Result<(), NodeError> {
+        let read_proof = |height| self.log.read_proof(height).ok().flatten();
+        let child = fetched_proofs.into_iter().find(|proof| proof.header().height == height.next());
+        let proofs = read_proof(height).zip(child.or_else(|| read_proof(height.next())));
+        let proof =
+            proofs.map(|proofs| ForkProof(<[_; 2]>::from(proofs).map(BranchProof::Finality)));
+        let proof = proof.filter(|proof| proof.verify(&self.epochs.get_chain()));
+        self.inbox
+            .push_event(Event::ForkProofRead(proof.ok_or(NodeError::Fork { height })?.into()));
+        Ok(())
+    }
+
     /// Calls `step` with the current observation.
     fn run_step<T>(
         &mut self,
         blocks: &BlockMap,
         step: impl FnOnce(&mut History, &Observation) -> Result<T, Fork>,
-    ) -> Result<T, NodeError> {
+    ) -> Result<T, Fork> {
         let disk = self.disk_meter.measure_budget();
         self.health.set_disk_space(disk, self.disk_meter.get_capacity_bytes());
         let observation = Observation {
@@ -258,7 +281,7 @@ impl HistoryThread {
             covered_height: Height(self.covered_height.load(Ordering::Relaxed)),
             disk,
         };
-        step(&mut self.history, &observation).map_err(|Fork { height }| NodeError::Fork { height })
+        step(&mut self.history, &observation)
     }
 }
 

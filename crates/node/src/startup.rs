@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::thread::Scope;
 
 use hinterland_api::Api;
-use hinterland_consensus::NodeSetup;
+use hinterland_consensus::{Event, NodeSetup};
 use hinterland_network::{Network, NetworkConfig, PeerScope};
+use hinterland_storage::load_fork_proof;
 use hinterland_types::{Chain, EpochRegistry, NodeKeys, Nonce, Release, Role};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -57,6 +58,10 @@ impl<'a> Startup<'a> {
         (self.chain, self.keys) = (adopted.map_or(chain, Arc::new), keys);
 
         let (inbox, mut inputs) = Inbox::new();
+        // It precedes every message of a peer.
+        if let Some(proof) = load_fork_proof(&self.config.data_directory)? {
+            inbox.push_event(Event::ForkProofRead(proof.into()));
+        }
         let (writes, write_receiver) = WriteQueue::new(self.metrics.clone());
         let mut subsystems = Subsystems::new(scope, &self, inbox.clone(), writes.clone());
         let watermark = EpochWatermark::open(
@@ -133,6 +138,7 @@ impl<'a> Startup<'a> {
             jobs,
             verifications,
             writes,
+            health: handle.health.clone(),
             metrics: metrics.clone(),
             block_timer,
             replies,

@@ -1,6 +1,7 @@
 //! The storage thread. It appends everything that is queued, syncs once, and only then reports.
 
 use std::iter;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
@@ -9,8 +10,8 @@ use hinterland_api::Api;
 use hinterland_api_types::BlockTiming;
 use hinterland_consensus::{Event, Publication};
 use hinterland_history::{Link, Repair};
-use hinterland_storage::{CheckpointWriter, Eviction, StorageError, Store};
-use hinterland_types::{Block, Draft, Evidence, Height, SafetyRecord};
+use hinterland_storage::{CheckpointWriter, Eviction, StorageError, Store, store_fork_proof};
+use hinterland_types::{Block, Draft, Evidence, ForkProof, Height, SafetyRecord};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::NodeError;
@@ -57,6 +58,7 @@ pub(crate) enum Write {
     Unprune,
     Evict(Eviction),
     Evidence(Evidence),
+    ForkProof(Arc<ForkProof>),
 }
 
 impl Write {
@@ -102,6 +104,7 @@ impl WriteQueue {
 
 pub(crate) struct StorageThread {
     pub store: Store,
+    pub data_directory: PathBuf,
     pub watermark: Arc<EpochWatermark>,
     pub api: Api,
     pub checkpoint_jobs: SyncSender<CheckpointJob>,
@@ -178,7 +181,8 @@ impl StorageThread {
                 | Write::Descendant(_)
                 | Write::Draft(_)
                 | Write::Epoch(_)
-                | Write::Evidence(_) => {}
+                | Write::Evidence(_)
+                | Write::ForkProof(_) => {}
             }
         }
         if let Some(height) =
@@ -220,6 +224,7 @@ impl StorageThread {
             Write::Snapshot(writer) => self.store.record_snapshot(writer.get_height()),
             Write::Link(_) | Write::Prune(_) | Write::Unprune | Write::Evict(_) => Ok(()),
             Write::Evidence(evidence) => self.store.append_evidence(evidence),
+            Write::ForkProof(proof) => store_fork_proof(&self.data_directory, proof),
         }
     }
 

@@ -237,6 +237,7 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         spawn_thread(self.scope, "checkpoint", move || checkpointing.run_jobs(job_receiver))?;
         let storage = StorageThread {
             store,
+            data_directory: config.data_directory.clone(),
             watermark,
             api: api.clone(),
             checkpoint_jobs,

@@ -300,6 +300,7 @@ impl Cluster {
                 *self.decision_counts.entry(decision).or_default() += 1;
             }
             Action::StoreEvidence(_)
+            | Action::StoreForkProof(_)
             | Action::ReportFork { .. }
             | Action::ReportRestore(_)
             | Action::CountDecision(_) => {}

@@ -53,8 +53,8 @@ impl_text_schema!(SignerSet, "[0-9a-f]*");
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
-    #[error("the certificate belongs to a fork of this epoch that has ended in an earlier slot")]
-    EarlierFork,
+    #[error("the certificate belongs to another branch of this epoch")]
+    OtherBranch,
     #[error("epoch is {epoch}; expected {expected}")]
     WrongEpoch { epoch: Epoch, expected: Epoch },
     #[error("signers is not a bitmap of {validator_count} validators")]

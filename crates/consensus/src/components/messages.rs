@@ -18,6 +18,9 @@ impl Components {
         if !epochs::filter_message(context, self.activation.learners(), sender, &message)? {
             return Ok(());
         }
+        if self.replica.is_halted() && !matches!(message, Message::EpochProof(_)) {
+            return Ok(());
+        }
         self.record_sender_activity(context, sender, &message);
         let Self { replica, archives, restores, activation, validator, producer, .. } = self;
         match message {
@@ -82,6 +85,11 @@ impl Components {
                 archives.handle_status(context, status, signature)?;
             }
             Message::Evidence(evidence) => replica.handle_evidence(context, &evidence)?,
+            Message::ForkProof(proof) => {
+                if !replica.certificates_mut().insert_fork_proof(context.chain, proof) {
+                    return Err(PeerError::Unverifiable { message: "fork proof" });
+                }
+            }
             Message::Readiness { change_digest, signature } => {
                 activation.handle_signature(context, replica, sender, change_digest, signature)?;
                 if producer.is_some() {

@@ -5,9 +5,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use hinterland_types::{
-    BlockRef, CertificateError, Chain, QuorumCertificate, Term, TimeoutCertificate,
+    BlockRef, BranchProof, CertificateError, Chain, ForkProof, QuorumCertificate, Term,
+    TimeoutCertificate,
 };
 
+use crate::snapshot::MAX_PROOF_HEADERS;
 use crate::{Message, Progress};
 
 /// How many recently verified certificates are remembered. Verification takes about 1 ms.
@@ -39,8 +41,8 @@ pub(crate) struct Certificates {
     /// The latest regular term, and what proves it. It decides who leads after an attempt.
     regular_term: (Term, Progress),
     cache: VecDeque<VerifiedQc>,
-    /// Whether a certificate has finalized a block of a later slot on another branch.
-    is_superseded: bool,
+    /// Halts the node for the rest of the epoch.
+    fork_proof: Option<Arc<ForkProof>>,
 }
 
 impl Certificates {
@@ -54,7 +56,7 @@ impl Certificates {
             finalizing_qc: None,
             timeout_certificate: None,
             cache: VecDeque::new(),
-            is_superseded: false,
+            fork_proof: None,
         }
     }
 
@@ -106,22 +108,26 @@ impl Certificates {
             && self.iter_unfinalized_qcs().all(|q| q.block() != qc.block() || q.view() < qc.view())
     }
 
-    pub fn is_superseded(&self) -> bool {
-        self.is_superseded
+    pub fn fork_proof(&self) -> Option<&Arc<ForkProof>> {
+        self.fork_proof.as_ref()
     }
 
-    /// Returns whether the block of `qc` would have to descend from the final block, but has an earlier
-    /// slot. A quorum that starts from disk images forks its epoch, and the later branch continues.
-    fn is_of_earlier_fork(&self, qc: &QuorumCertificate) -> bool {
-        let is_later_view = self.finalizing_qc.as_ref().is_some_and(|own| qc.view() > own.view());
-        let descendant = self.find_new_final_block(qc).or(is_later_view.then(|| qc.block()));
-        descendant.is_some_and(|block| block.slot < self.final_block.slot)
+    /// Keeps `proof` if it verifies and is the first. Returns whether the node then has a proof.
+    pub fn insert_fork_proof(&mut self, chain: &Chain, proof: Arc<ForkProof>) -> bool {
+        if self.fork_proof.is_none()
+            && proof.0.iter().all(|branch| branch.headers().len() <= MAX_PROOF_HEADERS)
+            && proof.verify(chain)
+        {
+            self.fork_proof = Some(proof);
+        }
+        self.fork_proof.is_some()
     }
 
-    fn supersedes_final_block(&self, qc: &QuorumCertificate) -> bool {
-        let own = self.final_block;
-        qc.get_finalized_block()
-            .is_some_and(|block| block.height <= own.height && block.slot > own.slot)
+    /// Returns a held certificate that cannot be of the same branch as `qc`.
+    fn find_conflicting_qc(&self, qc: &QuorumCertificate) -> Option<&VerifiedQc> {
+        self.finalizing_qc.iter().chain([&self.high_qc]).find(|held| {
+            held.data.is_contradicted_by(&qc.data) || qc.data.is_contradicted_by(&held.data)
+        })
     }
 
     fn is_new_regular_term(&self, term: Term) -> bool {
@@ -157,10 +163,9 @@ impl Certificates {
             return Ok(known.clone());
         }
         qc.verify(chain)?;
-        if self.is_of_earlier_fork(qc) {
-            return Err(CertificateError::EarlierFork);
-        }
-        Ok(self.insert_verified_qc(qc.clone()))
+        let is_conflicting = self.find_conflicting_qc(qc).is_some();
+        let qc = self.insert_verified_qc(qc.clone());
+        if is_conflicting { Err(CertificateError::OtherBranch) } else { Ok(qc) }
     }
 
     /// Returns a valid certificate with the content of `qc`. Each collector aggregates other signers,
@@ -174,10 +179,15 @@ impl Certificates {
         known.map_or_else(|| self.insert_qc(chain, qc), Ok)
     }
 
-    /// Inserts a certificate that this node has aggregated and verified itself.
+    /// Inserts a certificate that this node has aggregated and verified itself. One of another branch
+    /// only becomes part of a fork proof, so that the node can follow the end of the epoch on its own branch.
     pub fn insert_verified_qc(&mut self, qc: QuorumCertificate) -> VerifiedQc {
-        self.is_superseded |= self.supersedes_final_block(&qc);
         let qc = VerifiedQc(Arc::new(qc));
+        if let Some(held) = self.find_conflicting_qc(&qc) {
+            let branches = [held, &qc].map(|qc| BranchProof::Certificate((**qc).clone()));
+            self.fork_proof.get_or_insert(ForkProof(branches).into());
+            return qc;
+        }
         if qc.view() > self.high_qc.view() {
             self.high_qc = qc.clone();
         }
@@ -228,7 +238,7 @@ impl Certificates {
                 || self.find_new_final_block(qc).is_some()
                 || self.is_new_regular_term(qc.view().term)
                 || self.is_new_unfinalized(qc)
-                || self.supersedes_final_block(qc)
+                || self.find_conflicting_qc(qc).is_some()
             {
                 self.insert_qc(chain, qc)?;
             }

@@ -65,6 +65,7 @@ impl Replica {
         self.store_descendants(context, &proof);
         self.finalized_block_size = block.header().confirmation_count;
         self.finalized_at = context.now.monotonic;
+        self.finalized_proof = Some(proof.clone());
         context.emit(Action::Execute(Task::Finalize(proof)));
         context.data.handle_final_block(&block);
         self.new_final_blocks.push(block);

@@ -61,7 +61,10 @@ pub(crate) struct Replica {
     earlier_votes: EarlierVotes,
     /// Whether the node started with a safety record that is not rolled back, or has recovered one.
     has_safety_record: bool,
-    /// Whether a final block of the next height and a later slot has another parent than the finalized block.
+    /// The proof of the finalized block, unless that is the block of a snapshot or the genesis block.
+    finalized_proof: Option<FinalityProof>,
+    /// Whether a final block of the next height and a later slot has another parent than the finalized
+    /// block, and the keys of the current epoch have not signed both.
     has_conflicting_child: bool,
     /// The node answers reads once it has published this height, which covers any height that it has
     /// reported before its start. `None` until its first recovery. A new epoch does not reset it.
@@ -132,6 +135,7 @@ impl Replica {
                 None => EarlierVotes::Obsolete,
             },
             has_safety_record: setup.safety_record.is_some() && !setup.is_rolled_back,
+            finalized_proof: setup.finalized.clone(),
             has_conflicting_child: false,
             missing_blocks: Vec::new(),
             catch_up: CatchUp::new(setup.snapshot_threshold),
@@ -171,14 +175,16 @@ impl Replica {
         self.progress = (chain.start_block().height, now.monotonic);
     }
 
-    /// Returns the height of a final block that a verified certificate contradicts. `last_block` ends
-    /// the epoch.
+    /// Returns the height of a final block that a verified certificate contradicts, unless the node has
+    /// a fork proof and stays in its epoch. `last_block` ends the epoch.
     pub fn find_fork_height(&self, last_block: Option<BlockRef>) -> Option<Height> {
+        if last_block.is_none() && self.is_halted() {
+            return None;
+        }
         let (finalized, final_block) = (self.tree.finalized(), self.certificates.final_block());
         let excludes = |tip: BlockRef, block: BlockRef| tip.height <= block.height && tip != block;
         let is_after_end = |block| last_block.is_some_and(|last| last.excludes_block(block));
         if self.has_conflicting_child
-            || self.certificates.is_superseded()
             || (finalized.height == final_block.height && finalized != final_block)
             || is_after_end(finalized)
         {
@@ -186,6 +192,11 @@ impl Replica {
         }
         (is_after_end(final_block) || excludes(self.certificates.high_qc().block(), final_block))
             .then_some(final_block.height)
+    }
+
+    /// Returns whether the node holds a proof that its epoch has forked.
+    pub fn is_halted(&self) -> bool {
+        self.certificates.fork_proof().is_some()
     }
 
     /// Returns whether `restore` abandons a block that the node knows to be final.
@@ -292,7 +303,8 @@ impl Replica {
         // Operators replace the next disk once a validator is active.
         let awaits_blocks = self.earlier_votes != EarlierVotes::Obsolete
             && now.wall >= chain.genesis().genesis_time_ms;
-        if self.published_height < read_height || self.is_lagging(chain, timing) {
+        if self.is_halted() || self.published_height < read_height || self.is_lagging(chain, timing)
+        {
             NodeState::Syncing
         } else if awaits_blocks
             || now.monotonic >= self.progress_at() + timing.write_refusal_timeout

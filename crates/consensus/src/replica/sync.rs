@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hinterland_dissemination::Lag;
-use hinterland_types::{Height, NodeId, ProofError};
+use hinterland_types::{BranchProof, ForkProof, Height, NodeId, ProofError};
 
 use super::Replica;
 use super::block_tree::Branch;
@@ -158,6 +158,7 @@ impl Replica {
             }
             SnapshotState::Installing(block) => {
                 self.tree.skip_to_block(block);
+                self.finalized_proof = None;
                 context.data.skip_to_block(block);
                 false
             }
@@ -250,7 +251,13 @@ impl Replica {
         if signed.is_some_and(|signed| signed.header != *header || !signed.verify(context.chain)) {
             return Err(PeerError::Unverifiable { message: "block" });
         }
-        self.has_conflicting_child |= header.parent_id != parent.id && header.slot > parent.slot;
+        if header.parent_id != parent.id {
+            let is_proven = self.finalized_proof.clone().is_some_and(|own_proof| {
+                let branches = [own_proof, proof.clone()].map(BranchProof::Finality);
+                self.certificates.insert_fork_proof(context.chain, ForkProof(branches).into())
+            });
+            self.has_conflicting_child |= !is_proven && header.slot > parent.slot;
+        }
         Ok(ProofError::check_field("parent_id", header.parent_id, parent.id)?)
     }
 

@@ -61,37 +61,10 @@ fn node_halts_if_its_epoch_ended_at_a_greater_height_in_an_earlier_slot() {
 }
 
 /// Returns a certificate of `round` that finalizes a block of another branch.
-fn finalize_other_block(round: u64, height: u64, slot: u64) -> Message {
+pub fn finalize_other_block(round: u64, height: u64, slot: u64) -> Message {
     let block = BlockRef { height: Height(height), slot: Slot(slot), id: BlockId::ZERO };
     let justify = FIXTURE.certify(create_vote_data(round - 1, block, &create_genesis_qc()));
     create_progress_message(&FIXTURE.certify(create_vote_data(round, block, &justify)))
-}
-
-#[test]
-fn node_halts_if_another_branch_is_final_in_a_later_slot() {
-    for round in [3, 100] {
-        let message = finalize_other_block(round, 2, 10);
-        assert_halts(start_with_blocks(3), LEADER, message, (Epoch(0), Height(3)));
-    }
-}
-
-#[test]
-fn node_ignores_another_branch_that_ended_in_an_earlier_slot() {
-    for (round, height) in [(3, 5), (100, 5), (100, 2)] {
-        let mut node = start_with_blocks(3);
-        let expected = node.get_status();
-        node.deliver_message(PRODUCER, finalize_other_block(round, height, 2));
-        assert_eq!(node.get_status(), expected, "round {round}, height {height}");
-    }
-}
-
-#[test]
-fn node_halts_if_the_next_final_block_has_another_parent() {
-    let (mut node, other_chain) = (start_with_blocks(1), build_chain(6, 1));
-    node.deliver_message(LEADER, create_progress_message(&other_chain[5].proof.certificate));
-    let (peer, indexes) = node.take_sync_requests().remove(0);
-    let message = Message::FinalizedBlocks(pack_blocks(&other_chain[indexes.start..]));
-    assert_halts(node, peer, message, (Epoch(0), Height(1)));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod epochs;
+mod forks;
 pub(crate) mod harness;
 mod limits;
 mod rates;

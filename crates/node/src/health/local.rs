@@ -1,11 +1,11 @@
 //! What the threads of this node record about its disk, its clock and its keys.
 
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use hinterland_history::DiskBudget;
-use hinterland_types::Timestamp;
+use hinterland_types::{ForkProof, Timestamp};
 
 use super::objects::ObjectHealth;
 use crate::signing_state::SigningState;
@@ -17,6 +17,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct LocalHealth {
     clock_correction_ms: AtomicI64,
     signing_state: Mutex<SigningState>,
+    /// The latest proof that has halted the node. Its epoch may have ended since.
+    fork_proof: Mutex<Option<Arc<ForkProof>>>,
     has_scrubbed: AtomicBool,
     disk: Mutex<Disk>,
     history: Mutex<HistoryHealth>,
@@ -76,6 +78,14 @@ impl LocalHealth {
 
     pub(super) fn get_signing_state(&self) -> SigningState {
         *self.signing_state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn set_fork_proof(&self, proof: Arc<ForkProof>) {
+        *self.fork_proof.lock().unwrap_or_else(PoisonError::into_inner) = Some(proof);
+    }
+
+    pub(super) fn get_fork_proof(&self) -> Option<Arc<ForkProof>> {
+        self.fork_proof.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Records that the process has read every stored block.

@@ -292,6 +292,9 @@ impl Monitor {
             cluster_health,
             knows_validators,
             signing_state: self.handle.health.get_signing_state(),
+            excluded_block: (self.handle.health.get_fork_proof())
+                .filter(|proof| proof.get_epoch() == self.chain.epoch())
+                .and_then(|proof| proof.find_excluded_block()),
             object_store_failure: self.handle.health.lock_objects().describe_failure(),
             connected_peer_count: self.sender.metrics.connected_peers.get(),
             time,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hinterland_api_types::Unavailability::Recovering;
 use hinterland_api_types::{Diagnosis, Problem, ProblemKind, UnavailableNode};
-use hinterland_types::{Chain, NodeId, NodeStatus, Release, Role, Timestamp};
+use hinterland_types::{BlockRef, Chain, NodeId, NodeStatus, Release, Role, Timestamp};
 
 use super::cluster_health::ClusterHealth;
 use crate::signing_state::{SigningState, count_confirming_validators, describe_rollback};
@@ -34,6 +34,8 @@ pub(super) struct Findings<'a> {
     /// Whether `cluster_health` covers the validators.
     pub knows_validators: bool,
     pub signing_state: SigningState,
+    /// A final block that another branch of the epoch lacks, if the node has a proof of that.
+    pub excluded_block: Option<BlockRef>,
     /// Why this node's own object store is unavailable, if it is.
     pub object_store_failure: Option<String>,
     pub connected_peer_count: u64,
@@ -67,7 +69,7 @@ fn join_names(names: impl ExactSizeIterator<Item = impl ToString>) -> String {
 impl Findings<'_> {
     pub fn create_diagnosis(&self, clock_offset_ms: Option<i64>) -> Diagnosis {
         let mut diagnosis = Diagnosis { clock_offset_ms, ..Diagnosis::default() };
-        if let Some(problem) = self.find_own_exclusion() {
+        if let Some(problem) = self.check_fork().or_else(|| self.find_own_exclusion()) {
             diagnosis.problems.push(problem);
         } else {
             let nodes = self.cluster_health.unavailable_nodes.iter();
@@ -81,6 +83,15 @@ impl Findings<'_> {
         diagnosis.problems.extend(self.iter_warnings());
         diagnosis.problems.sort_by_key(|problem| (!problem.is_critical, problem.kind));
         diagnosis
+    }
+
+    fn check_fork(&self) -> Option<Problem> {
+        let BlockRef { height, id, .. } = self.excluded_block?;
+        let message = format!(
+            "the chain has forked: one branch lacks the final block {id} at height {height}, so both have \
+             halted; keep every data directory, stop every node and follow `hinterland restore --help`"
+        );
+        Some(create_problem(ProblemKind::Forked, true, vec![], message))
     }
 
     /// Returns the problem that keeps this node from knowing anything about the others.

@@ -223,6 +223,10 @@ impl Checker {
             {
                 Ok(())
             }
+            Action::StoreForkProof(proof) => Err(Violation::ForkReported {
+                node: host.id.node,
+                height: proof.find_excluded_block().map(|block| block.height).unwrap_or_default(),
+            }),
             &Action::ReportFork { height, .. } => {
                 Err(Violation::ForkReported { node: host.id.node, height })
             }

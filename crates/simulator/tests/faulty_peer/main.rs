@@ -264,8 +264,8 @@ fn check_faulty_peer(seed: u64, node: NodeId, is_large: bool) -> Result<(), Viol
     let missing_tags = attack.frames.list_missing_tags();
     assert_eq!(
         missing_tags.len(),
-        2,
-        "only EpochProof and Readiness may have no frame: {missing_tags:?}"
+        3,
+        "only EpochProof, Readiness and ForkProof may have no frame: {missing_tags:?}"
     );
     let is_penalty =
         |line: &&str| line.contains("ignoring a peer") && line.contains(&format!("peer={node}"));
@@ -276,6 +276,10 @@ fn check_faulty_peer(seed: u64, node: NodeId, is_large: bool) -> Result<(), Viol
         if node.role == Role::Producer { MAX_ADDED_PRODUCER_BYTES } else { MAX_ADDED_BYTES };
     assert!(baseline_bytes > 0 && added_bytes < limit, "added_bytes is {added_bytes}");
 
+    // No faulty peer has a fork proof that verifies.
+    let block = &attack.cluster.final_blocks().last().unwrap().block;
+    let branch = BranchProof::Finality(attack.cluster.fixture().prove_finality(block));
+    attack.frames.record_message(&Message::ForkProof(ForkProof([branch.clone(), branch]).into()));
     // A recipient ignores the peer for 1 s after each message that fails verification.
     let interval = Duration::from_millis(100);
     let warnings = capture_warnings(|| {

@@ -290,21 +290,61 @@ fn assert_forked_validator_exits_at_every_start(workspace: &Workspace) {
     }
 }
 
-#[test]
-fn node_of_an_abandoned_branch_exits_although_it_loads_a_snapshot() {
-    let workspace = fork_all_but_one_validator("");
-    workspace.wait_for_blocks(100);
-    assert_forked_validator_exits_at_every_start(&workspace);
+/// Starts validator-3, which must halt every node, also across a restart without it.
+fn assert_forked_validator_halts_both_branches(workspace: &Workspace) {
+    let wait_for_halt = |names: &[String]| {
+        for name in names {
+            workspace.wait_for_problem(name, ProblemKind::Forked, &[]);
+            assert!(!workspace.get_status(name).unwrap().state.may_answer_reads());
+        }
+    };
+    let mut names = workspace.list_node_names();
+    start_nodes(workspace, "validator-3");
+    wait_for_halt(&names);
+    let output = workspace.run_command("status --genesis net/genesis.json", 1);
+    assert!(output.stderr.contains("critical: the chain has forked"), "{output:?}");
+    workspace.run_command("devnet down --dir net", 0);
+    names.retain(|name| name != "validator-3");
+    start_nodes(workspace, &names.join(" "));
+    wait_for_halt(&names);
+    workspace.run_command("devnet down --dir net", 0);
 }
 
 #[test]
-fn node_of_an_abandoned_branch_exits_although_the_next_block_is_beyond_its_retention() {
+fn fork_halts_both_branches_until_a_restore_selects_the_intact_one() {
+    let workspace = fork_all_but_one_validator("");
+    workspace.submit_as_agent("forked", &[("a", "70")], 0);
+    assert_forked_validator_halts_both_branches(&workspace);
+    let names = workspace.list_node_names();
+    for name in names.iter().filter(|name| *name != "validator-3") {
+        let data_directory = workspace.get_node(name).data_directory;
+        fs::remove_dir_all(&data_directory).and_then(|()| fs::create_dir(data_directory)).unwrap();
+    }
+    workspace.restore_network("");
+    start_nodes(&workspace, &names.join(" "));
+    wait_until_healthy(&workspace);
+    workspace.submit_as_agent("kept", &[("a", "50")], 0);
+    let [lost, kept] = ["lost", "kept"].map(|directory| {
+        workspace.read_json(&workspace.list_files(directory)[0])["block_id"].take()
+    });
+    assert_eq!(lost, kept);
+}
+
+#[test]
+fn fork_halts_both_branches_although_the_intact_node_loads_a_snapshot() {
+    let workspace = fork_all_but_one_validator("");
+    workspace.wait_for_blocks(100);
+    assert_forked_validator_halts_both_branches(&workspace);
+}
+
+#[test]
+fn fork_halts_both_branches_although_the_next_block_is_beyond_its_retention() {
     let workspace = fork_all_but_one_validator(" archive-0 archive-1");
     let mut config = workspace.load_config("validator-3");
     config.history.segment_bytes = 64 << 20;
     config.save(&workspace.get_node("validator-3").config_file).unwrap();
     workspace.wait_for_blocks(config.history.retention_blocks + 100);
-    assert_forked_validator_exits_at_every_start(&workspace);
+    assert_forked_validator_halts_both_branches(&workspace);
 }
 
 #[test]
