@@ -154,6 +154,8 @@ tests:
       - {series: 'hinterland_finalized_height{node="producer-0", role="producer"}', values: 0+30x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="quorum_lost"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="forked"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="no_space_for_trades"}', values: 1x90}
+      - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="no_space_for_trades", subject="validator-1"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="no_producer"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="genesis_in_future"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="clock_behind_chain"}', values: 1x90}
@@ -176,6 +178,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorumLost"}', value: 1}
           - {labels: '{alertname="Forked"}', value: 1}
+          - {labels: '{alertname="NoSpaceForTrades"}', value: 1}
           - {labels: '{alertname="NoProducer"}', value: 1}
           - {labels: '{alertname="GenesisInFuture"}', value: 1}
           - {labels: '{alertname="ClockBehindChain"}', value: 1}

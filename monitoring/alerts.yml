@@ -32,6 +32,13 @@ groups:
           summary: "The chain has forked, and is halted until a restore"
           runbook: docs/reference/monitoring.md#forked
 
+      - alert: NoSpaceForTrades
+        expr: hinterland:problem_node{kind="no_space_for_trades"}
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.subject }} has no space for trades"
+          runbook: docs/reference/monitoring.md#nospacefortrades
+
       - alert: NoProducer
         expr: hinterland:problem{kind="no_producer"}
         labels: {severity: page}

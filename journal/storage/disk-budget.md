@@ -16,6 +16,6 @@
 
 Listing the data directory takes at most 0.5% of one thread's time, and runs at most once a second. The available space is read at every decision.
 
-**No complete fix exists.** A node that may not prune and must store each new block fills any disk. It can delete the last copies, stop, or ask for help in time. The budget keeps half of the disk for that time, and the alerts ask.
+**No complete fix exists.** A node that may not prune and must store each new block fills any disk. It can delete the last copies, stop, or ask for help in time. The budget keeps half of the disk for that time, and the alerts ask. Its last part was later [kept for the remedy](../bugs/full-disks-halted-the-chain.md).
 
 **Tests.** `member_index_is_deleted_before_the_backfill_stops`, `node_with_one_archive_fetches_its_pruned_blocks_while_its_disk_permits`, `node_without_disk_space_pauses_its_backfill…` and `merge_waits_while_its_output_does_not_fit`.

@@ -36,7 +36,7 @@ impl Diagnosis {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Problem {
     pub kind: ProblemKind,
-    /// Whether it keeps the chain from finalizing blocks, or this node from following them.
+    /// Whether it keeps the chain from finalizing blocks or trades, or this node from following them.
     pub is_critical: bool,
     /// The nodes at fault.
     pub nodes: Vec<NodeId>,
@@ -87,10 +87,11 @@ pub enum ProblemKind {
     DamagedObjects,
     SharedObjectStore,
     Forked,
+    NoSpaceForTrades,
 }
 
 impl ProblemKind {
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 25] = [
         Self::NotMember,
         Self::Isolated,
         Self::GenesisInFuture,
@@ -115,6 +116,7 @@ impl ProblemKind {
         Self::DamagedObjects,
         Self::SharedObjectStore,
         Self::Forked,
+        Self::NoSpaceForTrades,
     ];
 }
 

@@ -74,7 +74,9 @@ impl From<SubmissionError> for ApiError {
                 ErrorCode::Overloaded,
                 format_args!("signer {signer} has reached its share of the producer's queue"),
             ),
-            SubmissionError::Stalled { .. } => Self::new(ErrorCode::Stalled, error),
+            SubmissionError::Stalled { .. } | SubmissionError::NoSpaceForTrades => {
+                Self::new(ErrorCode::Stalled, error)
+            }
             SubmissionError::Syncing => Self::new(ErrorCode::Syncing, error),
             SubmissionError::NotProducer => Self::new(ErrorCode::NotProducer, error),
         }

@@ -293,7 +293,9 @@ impl ServerState {
     /// Offers a verified batch to the node.
     pub async fn submit_batch(&self, batch: Arc<Batch>) -> ApiResult<()> {
         self.node.submit_batch(batch).await.map_err(|error| match error {
-            SubmissionError::Stalled { .. } => self.explain_refusal(ErrorCode::Stalled, error),
+            SubmissionError::Stalled { .. } | SubmissionError::NoSpaceForTrades => {
+                self.explain_refusal(ErrorCode::Stalled, error)
+            }
             error => error.into(),
         })
     }

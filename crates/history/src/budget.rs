@@ -1,11 +1,14 @@
 //! Divides the disk among the log, the indexes and the backfill. As it fills, the member index stops
 //! growing, is then deleted, and only then does the backfill stop. The reserve is left for new blocks,
-//! checkpoints and merges.
+//! checkpoints and merges. Its last part takes no trades, so that the operators can still change the chain.
 
 /// One answer of a backfill with its last block, and the checkpoint of a small state.
 const MIN_RESERVE_BYTES: u64 = 8 << 20;
 /// Over 4 h of the chain at 3,000 trades/s.
 const MAX_RESERVE_BYTES: u64 = 16 << 30;
+/// The trades in flight on a small chain, and the blocks until the operators have added archives.
+const MIN_TRANSACTION_RESERVE_BYTES: u64 = 6 << 20;
+const MAX_TRANSACTION_RESERVE_BYTES: u64 = MAX_RESERVE_BYTES / 2;
 /// The member index writes up to this much at once.
 const MEMBER_PART_BYTES: u64 = 12 << 20;
 
@@ -43,6 +46,13 @@ impl DiskBudget {
     /// Returns the available bytes that no merge needs.
     fn get_spare_bytes(&self) -> u64 {
         self.available_bytes.saturating_sub(self.trade_index_bytes)
+    }
+
+    /// Returns whether space remains beyond what is kept for transactions and empty blocks.
+    pub fn permits_trades(&self) -> bool {
+        self.available_bytes
+            >= (self.total_bytes / 40)
+                .clamp(MIN_TRANSACTION_RESERVE_BYTES, MAX_TRANSACTION_RESERVE_BYTES)
     }
 
     /// Returns whether the node may fetch the blocks that it is configured to keep.

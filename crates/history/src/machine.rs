@@ -153,7 +153,7 @@ impl History {
         probe_height: Option<Height>,
     ) -> Vec<HistoryAction> {
         let Observation { blocks, chain, disk, .. } = *observation;
-        let expired_height = match self.retention.is_limited() {
+        let expired_height = match self.retention.is_limited(chain) {
             true => self.retention.get_expired_height(blocks.get_greatest_height()),
             false => Height(0),
         };

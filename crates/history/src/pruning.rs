@@ -15,15 +15,21 @@ const STATEMENT_LIFETIME: Duration = Duration::from_secs(5);
 #[derive(Debug, Clone)]
 pub struct Retention {
     pub block_count: u64,
-    /// The archives that must hold an older block before the node deletes it.
-    pub archives: BTreeSet<NodeId>,
+    /// The archives that must hold an older block before the node deletes it. `None` stands for all
+    /// archives of the current epoch.
+    pub archives: Option<BTreeSet<NodeId>>,
 }
 
 impl Retention {
-    /// Returns whether the node prunes while the epoch has enough archives. Its disk then need not
+    /// Returns whether the node prunes, or may have pruned in an earlier epoch. Its disk then need not
     /// hold the whole chain.
-    pub fn is_limited(&self) -> bool {
-        self.archives.len() >= MIN_ARCHIVE_COUNT
+    pub fn is_limited(&self, chain: &Chain) -> bool {
+        match &self.archives {
+            Some(archives) => archives.len() >= MIN_ARCHIVE_COUNT,
+            None => chain
+                .iter_epochs()
+                .any(|epoch| epoch.count_nodes(Role::Archive) >= MIN_ARCHIVE_COUNT),
+        }
     }
 
     /// Returns the greatest height beyond the retention, or 0.
@@ -35,8 +41,8 @@ impl Retention {
     /// While the epoch of `chain` lacks a configured archive, they are all archives of the epoch.
     pub fn select_archives(&self, chain: &Chain) -> Option<BTreeSet<NodeId>> {
         let current: BTreeSet<_> = chain.iter_node_ids(Role::Archive).collect();
-        (self.is_limited() && current.len() >= MIN_ARCHIVE_COUNT).then(|| {
-            if self.archives.is_subset(&current) { self.archives.clone() } else { current }
+        (current.len() >= MIN_ARCHIVE_COUNT && self.is_limited(chain)).then(|| {
+            self.archives.clone().filter(|archives| archives.is_subset(&current)).unwrap_or(current)
         })
     }
 }

@@ -1,5 +1,6 @@
 //! The configuration file, and the genesis and key files that it names.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
@@ -10,7 +11,9 @@ use hinterland_consensus::Fault;
 use hinterland_history::Retention;
 use hinterland_objects::ObjectStoreConfig;
 use hinterland_storage::{DEFAULT_SEGMENT_LENGTH, StateDirectory};
-use hinterland_types::{Chain, ChainId, Genesis, NodeId, NodeKeys, Regions, Role, parse_json_file};
+use hinterland_types::{
+    Chain, ChainId, Genesis, MIN_ARCHIVE_COUNT, NodeId, NodeKeys, Regions, Role, parse_json_file,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -57,8 +60,8 @@ pub struct HistoryConfig {
     pub checkpoint_interval_blocks: NonZeroU32,
     /// The lag from which the node loads a snapshot. An archive does only if no peer has its next block.
     pub snapshot_threshold_blocks: u64,
-    /// A block is pruned only when all of these hold it. With fewer than two, none is.
-    pub archives: Vec<NodeId>,
+    /// A block is pruned only when all of these hold it. By default they are those of the current epoch.
+    pub archives: Option<Vec<NodeId>>,
     /// The number of latest blocks that are never pruned.
     pub retention_blocks: u64,
     /// The greatest length of a segment of the log, which is the unit of pruning.
@@ -70,13 +73,9 @@ pub struct HistoryConfig {
 impl HistoryConfig {
     /// Returns the defaults, with which `node` prunes what all archives of `chain` hold.
     pub fn with_all_archives(chain: &Chain, node: NodeId) -> Self {
-        let archives = chain.iter_node_ids(Role::Archive).filter(|_| node.role != Role::Archive);
-        Self { archives: archives.collect(), ..Self::default() }
-    }
-
-    pub(crate) fn get_retention(&self) -> Retention {
-        let archives = self.archives.iter().copied().collect();
-        Retention { block_count: self.retention_blocks, archives }
+        let archives = Vec::from_iter(chain.iter_node_ids(Role::Archive));
+        let is_listed = node.role != Role::Archive && archives.len() >= MIN_ARCHIVE_COUNT;
+        Self { archives: is_listed.then_some(archives), ..Self::default() }
     }
 }
 
@@ -85,7 +84,7 @@ impl Default for HistoryConfig {
         Self {
             checkpoint_interval_blocks: const { NonZeroU32::new(256).unwrap() },
             snapshot_threshold_blocks: 20_000,
-            archives: Vec::new(),
+            archives: None,
             retention_blocks: 172_800,
             segment_bytes: DEFAULT_SEGMENT_LENGTH,
             object_store: None,
@@ -165,6 +164,20 @@ impl NodeConfig {
         self.node.role == Role::Archive
     }
 
+    /// Fewer than two `archives` keep every block only if they omit an archive of the genesis file.
+    /// Earlier releases generated a list of those, however few they were.
+    pub(crate) fn get_retention(&self, chain: &Chain) -> Retention {
+        let is_selection = |archives: &BTreeSet<NodeId>| {
+            archives.len() >= MIN_ARCHIVE_COUNT
+                || chain.to_genesis().iter_node_ids(Role::Archive).any(|id| !archives.contains(&id))
+        };
+        let archives = match self.is_archive() {
+            true => Some(BTreeSet::new()),
+            false => self.history.archives.clone().map(BTreeSet::from_iter).filter(is_selection),
+        };
+        Retention { block_count: self.history.retention_blocks, archives }
+    }
+
     /// Returns whether the node has objects outside its data directory.
     pub(crate) fn has_external_objects(&self) -> bool {
         self.history.object_store.as_ref().is_some_and(|store| !store.is_default_location())
@@ -201,7 +214,8 @@ impl NodeConfig {
         if !(1..=retention_blocks).contains(&threshold) {
             return Err(NodeError::WrongSnapshotThreshold { threshold, retention_blocks });
         }
-        if self.is_archive() && !self.history.archives.is_empty() {
+        let archives = self.history.archives.as_deref().unwrap_or_default();
+        if self.is_archive() && !archives.is_empty() {
             return Err(NodeError::ArchivePrunes { node });
         }
         if !self.is_archive() && self.history.object_store.is_some() {
@@ -209,7 +223,7 @@ impl NodeConfig {
         }
         // An archive may be of a later epoch, of which the node learns from others.
         let is_unknown = |id: &&NodeId| id.role != Role::Archive;
-        if let Some(&archive) = self.history.archives.iter().find(is_unknown) {
+        if let Some(&archive) = archives.iter().find(is_unknown) {
             return Err(NodeError::UnknownArchive { archive });
         }
         if let Some(fault) = self.fault {

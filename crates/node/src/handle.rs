@@ -130,6 +130,9 @@ impl NodeHandle for SharedHandle {
     fn submit_batch(&self, batch: Arc<Batch>) -> SubmissionFuture<'_> {
         Box::pin(async move {
             let submissions = &self.running.get().ok_or(SubmissionError::Syncing)?.submissions;
+            if batch.transaction().is_none() && self.health.refuses_trades() {
+                return Err(SubmissionError::NoSpaceForTrades);
+            }
             let (reply, answer) = oneshot::channel();
             submissions.send((batch, reply)).await.map_err(|_| SubmissionError::Syncing)?;
             answer.await.unwrap_or(Err(SubmissionError::Syncing))

@@ -90,7 +90,7 @@ impl<'a> Startup<'a> {
         subsystems.start_chunk_preparation(&mut inputs);
         subsystems.start_readiness(watermark.clone());
         subsystems.start_release_switch(&epochs);
-        restore_pruned_height(&mut store, &config.history.get_retention(), chain)?;
+        restore_pruned_height(&mut store, &config.get_retention(chain), chain)?;
         subsystems.start_log_readers(&store)?;
         let history = subsystems.start_storage(
             store,

@@ -213,7 +213,7 @@ impl<'node, 'scope, 'env> Subsystems<'node, 'scope, 'env> {
         let (history, history_receiver) = HistoryQueue::new();
         self.stop_guards.push(Box::new(HistoryGuard(history.clone())));
         let history_thread = HistoryThread {
-            history: History::new(config.history.get_retention()),
+            history: History::new(config.get_retention(&registry.get_chain())),
             final_state: FinalState::new(view),
             log: store.create_reader(),
             epochs: registry.clone(),

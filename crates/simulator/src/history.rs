@@ -28,7 +28,7 @@ impl Cluster {
         let archives = self.chain().iter_node_ids(Role::Archive).filter(|_| block_count.is_some());
         History::new(Retention {
             block_count: block_count.unwrap_or(0),
-            archives: archives.collect(),
+            archives: Some(archives.collect()),
         })
     }
 

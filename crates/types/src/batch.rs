@@ -469,6 +469,8 @@ pub enum SubmissionError {
     Overloaded { signer: Name, queued_count: usize },
     #[error("no block has been finalized for {duration_ms} ms")]
     Stalled { duration_ms: u64 },
+    #[error("the disks of the nodes have no space for trades")]
+    NoSpaceForTrades,
     #[error("the producer is catching up with the chain")]
     Syncing,
     #[error("only a producer accepts batches")]

@@ -27,7 +27,8 @@ With --generate-test-keys it needs only the hosts.
   [[hosts]]
   name = "host-a.example.org"
   region = "west"
-  validators = 4                         # likewise producers, leaders and archives"#;
+  validators = 4                         # likewise producers and leaders
+  archives = 2                           # at least two on all hosts together"#;
 
 /// Writes the genesis file, and each host's configuration and systemd units, from an inventory.
 ///

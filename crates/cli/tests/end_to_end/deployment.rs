@@ -200,6 +200,10 @@ fn write_consortium_inventory(workspace: &Workspace) -> String {
         workspace.run_command(&format!("keygen --role validator --output k/validator-{index}"), 0);
         inventory +=
             &format!("[[hosts]]\nname = 'h{index}'\nregion = '{region}'\nvalidators = 1\n");
+        if index < 2 {
+            workspace.run_command(&format!("keygen --role archive --output k/archive-{index}"), 0);
+            inventory += "archives = 1\n";
+        }
     }
     for role in ["leader", "producer"] {
         workspace.run_command(&format!("keygen --role {role} --output k/{role}-0"), 0);
@@ -251,7 +255,8 @@ fn deploy_refuses_an_invalid_inventory_and_leaves_no_output() {
         (inventory.replace("'h1'", "'../h1'"), "host name \"../h1\""),
         (inventory.replace("'h1'", "'h0'"), "appears twice"),
         (inventory.clone() + "first_port = 65533\n", "too few ports"),
-        (inventory.clone() + "archives = 1\n", "archive-0.public.json"),
+        (inventory.clone() + "archives = 1\n", "archive-2.public.json"),
+        (inventory.replacen("archives = 1", "", 1), "needs at least 2 archives, and has 1"),
         (inventory.replace("[installation]", "[installation]\ndata_root = '/a b'"), "data_root"),
         (inventory.replace("watermark_root = '/mnt/w'", ""), "lacks installation.watermark_root"),
         (inventory.replace("/mnt/w", "/var/lib/hinterland/w"), "must be outside data_root"),

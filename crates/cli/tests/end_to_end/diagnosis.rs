@@ -29,7 +29,7 @@ impl Workspace {
     }
 
     /// Posts a batch with the first trade of `trades.csv`, and returns the body of the response.
-    fn post_batch(&self, node: &str) -> Value {
+    pub fn post_batch(&self, node: &str) -> Value {
         let devnet = self.open_devnet();
         let signer = "exchange".parse().unwrap();
         let output = self.run_command("submit --dir net --as exchange --dry-run trades.csv", 0);

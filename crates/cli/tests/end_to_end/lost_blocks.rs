@@ -225,7 +225,7 @@ fn blocks_that_are_wrongly_declared_lost_return_from_the_node_that_has_them() {
     let config_file = workspace.get_node("validator-3").config_file;
     let pruning_config = workspace.load_config("validator-3");
     let mut config = pruning_config.clone();
-    config.history.archives.clear();
+    config.history.archives = Some(Vec::new());
     config.save(&config_file).unwrap();
     workspace.restart_network(|| copy_directory(&workspace, "net/data", "backup"));
     workspace.submit_as_agent("later", &[("later", "50")], 0);

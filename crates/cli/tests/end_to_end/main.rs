@@ -13,6 +13,7 @@ mod diagnosis;
 mod epochs;
 mod failed_fsync;
 mod failover;
+mod full_disks;
 mod gateway;
 mod harness;
 mod history;

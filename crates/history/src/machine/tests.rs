@@ -59,8 +59,10 @@ impl Node {
     fn after_snapshot(old_blocks: &[FinalizedBlock], retention_blocks: Option<u64>) -> Self {
         let archives =
             FIXTURE.chain.iter_node_ids(Role::Archive).filter(|_| retention_blocks.is_some());
-        let retention =
-            Retention { block_count: retention_blocks.unwrap_or(0), archives: archives.collect() };
+        let retention = Retention {
+            block_count: retention_blocks.unwrap_or(0),
+            archives: Some(archives.collect()),
+        };
         let mut node = Self {
             history: History::new(retention),
             chain: FIXTURE.chain.clone(),

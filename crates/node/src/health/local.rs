@@ -20,6 +20,7 @@ pub(crate) struct LocalHealth {
     /// The latest proof that has halted the node. Its epoch may have ended since.
     fork_proof: Mutex<Option<Arc<ForkProof>>>,
     has_scrubbed: AtomicBool,
+    refuses_trades: AtomicBool,
     disk: Mutex<Disk>,
     history: Mutex<HistoryHealth>,
     objects: Mutex<ObjectHealth>,
@@ -95,6 +96,15 @@ impl LocalHealth {
 
     pub fn has_scrubbed(&self) -> bool {
         self.has_scrubbed.load(Ordering::Acquire)
+    }
+
+    pub(super) fn set_trade_refusal(&self, refuses_trades: bool) {
+        self.refuses_trades.store(refuses_trades, Ordering::Relaxed);
+    }
+
+    /// Returns whether further trades would fill disks that the chain needs.
+    pub fn refuses_trades(&self) -> bool {
+        self.refuses_trades.load(Ordering::Relaxed)
     }
 
     pub fn set_history(&self, history: HistoryHealth) {

@@ -201,7 +201,15 @@ impl Monitor {
             SigningState::WriteFailed => Some(ProblemKind::WatermarkOutdated),
             _ => None,
         };
+        let lacks_space = disk.budget.is_some_and(|budget| !budget.permits_trades());
+        // Only the validators' own reports count, because all other observers may lie. Until those have
+        // arrived, the own disk stands for theirs.
+        let observation = self.cluster_health.as_ref().map(|(_, health)| health);
+        self.handle.health.set_trade_refusal(
+            observation.map_or(lacks_space, |health| health.lacks_space_for_trades(&self.chain)),
+        );
         let warnings = [
+            lacks_space.then_some(ProblemKind::NoSpaceForTrades),
             certificate_warning,
             watermark_warning,
             disk.is_blocked().then_some(ProblemKind::StorageBlocked),

@@ -80,6 +80,7 @@ impl Findings<'_> {
             diagnosis.problems = self.list_chain_problems();
         }
         diagnosis.problems.extend(self.check_rollback());
+        diagnosis.problems.extend(self.check_disk_space());
         diagnosis.problems.extend(self.iter_warnings());
         diagnosis.problems.sort_by_key(|problem| (!problem.is_critical, problem.kind));
         diagnosis
@@ -131,6 +132,23 @@ impl Findings<'_> {
             let message = format!("rolled back or emptied: {names}; {remedy}");
             let is_critical = needs_restore || nodes.contains(&self.status.name);
             create_problem(ProblemKind::RolledBack, is_critical, nodes, message)
+        })
+    }
+
+    fn check_disk_space(&self) -> Option<Problem> {
+        let nodes = self.list_warned_nodes(ProblemKind::NoSpaceForTrades);
+        let is_critical = self.cluster_health.lacks_space_for_trades(self.chain);
+        let effect = match is_critical {
+            true => ", so the producers accept only transactions",
+            false => "",
+        };
+        (!nodes.is_empty()).then(|| {
+            let message = format!(
+                "no disk space for trades on {}{effect}; enlarge the disks, or let the nodes prune, which \
+                 needs two archives that hold every block",
+                join_names(nodes.iter())
+            );
+            create_problem(ProblemKind::NoSpaceForTrades, is_critical, nodes, message)
         })
     }
 

@@ -14,7 +14,7 @@ fn open_store(directory: &TempDir) -> Store {
     let fixture = Fixture::new(&FixtureConfig { archive_count: 2, ..Default::default() });
     let (chain, producer) = (&fixture.chain, ProducerIndex(0));
     let (mut store, _) = Store::open(directory.path(), chain.id(), NODE).unwrap();
-    let archives = chain.iter_node_ids(Role::Archive).collect();
+    let archives = Some(chain.iter_node_ids(Role::Archive).collect());
     restore_pruned_height(&mut store, &Retention { block_count: 10, archives }, chain).unwrap();
     let key = fixture.node_keys[&producer.into()].producer_key.as_ref().unwrap();
     let mut ledger = Ledger::new(chain.clone(), Arc::new(MemoryIndex::default()));

@@ -163,10 +163,11 @@ fn min_network_delay_is_checked_and_overrides_a_lower_setting() {
 fn history_may_list_archives_of_a_later_epoch_but_no_other_role() {
     let network = TestNetwork::new();
     let mut config = network.create_config(VALIDATOR);
-    config.history.archives = vec![VALIDATOR];
+    config.history.archives = Some(vec![VALIDATOR]);
     let result = init_node(&config);
     assert!(matches!(result, Err(NodeError::UnknownArchive { .. })), "{result:?}");
-    config.history.archives = vec![NodeId::new(Role::Archive, 7), NodeId::new(Role::Archive, 8)];
+    config.history.archives =
+        Some(vec![NodeId::new(Role::Archive, 7), NodeId::new(Role::Archive, 8)]);
     init_node(&config).unwrap();
 }
 

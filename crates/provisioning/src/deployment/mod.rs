@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hinterland_node::{ApiTlsConfig, HistoryConfig, NodeConfig};
-use hinterland_types::{Chain, Epoch, Regions, Role};
+use hinterland_types::{Chain, Epoch, MIN_ARCHIVE_COUNT, Regions, Role};
 use rayon::prelude::*;
 
 use self::certificates::TestAuthority;
@@ -96,6 +96,12 @@ fn write_deployment(
         manifest.generate_members(output, participant_count, credit_limit)?;
     }
     check_watermark_root(&installation, key_source, &placements)?;
+    let archive_count = placements.iter().filter(|p| p.node.role == Role::Archive).count();
+    ensure!(
+        archive_count >= MIN_ARCHIVE_COUNT || key_source != KeySource::Inventory,
+        "the inventory needs at least {MIN_ARCHIVE_COUNT} archives, and has {archive_count}; with fewer, no \
+         node prunes its blocks, so every disk fills"
+    );
     let entries = prepare_hosts(output, public_key_directory.as_deref(), key_source, &placements)?;
     for (placement, entry) in placements.iter().zip(entries) {
         manifest.add_node(placement.node.role, entry);

@@ -14,7 +14,7 @@ const SHORT_HISTORY: HistoryConfig = HistoryConfig {
     object_store: None,
     checkpoint_interval_blocks: NonZeroU32::new(6).unwrap(),
     snapshot_threshold_blocks: 12,
-    archives: Vec::new(),
+    archives: None,
     retention_blocks: 14,
     segment_bytes: 1 << 20,
 };

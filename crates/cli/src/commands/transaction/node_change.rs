@@ -209,6 +209,6 @@ pub fn warn_about_archives(chain: &Chain, change: &NodeChange) {
     eprintln!(
         "warning: {cause}. With fewer than {MIN_ARCHIVE_COUNT} archives no node prunes. Each fetches its \
          pruned blocks until its disk is half full, `hinterland status` fails while any is missing, and \
-         new blocks fill the rest, which stops the chain. To avoid that, add an archive in the same change."
+         new blocks fill the rest, which stops trading. To avoid that, add an archive in the same change."
     );
 }
