@@ -94,6 +94,7 @@ fn has_all_slots(earlier: TrustedBlock, later: TrustedBlock) -> bool {
 struct FileStatus {
     /// The modification time, the length and the inode at the last read.
     version: Option<(SystemTime, u64, u64)>,
+    deferred_paths: Vec<PathBuf>,
     has_warned: bool,
 }
 
@@ -153,7 +154,6 @@ impl TrustStore {
     pub fn verify_writable(&self) -> Result<(), TrustError> {
         let Some(file) = self.shared.file.as_ref() else { return Ok(()) };
         if lock(&self.shared.memory).write_result != Some(Ok(())) {
-            let _status = lock(&self.shared.file_status);
             let result = file.create_directory().and_then(|()| file.rewrite(&self.get_chain()));
             lock(&self.shared.memory).write_result =
                 Some(result.map_err(|error| error.to_string()));
@@ -261,10 +261,11 @@ impl Shared {
         let metadata = file.path().metadata().ok();
         let version =
             metadata.and_then(|file| Some((file.modified().ok()?, file.len(), file.ino())));
-        if version != status.version {
+        let deferred_paths = file.list_deferred_paths();
+        if version != status.version || deferred_paths != status.deferred_paths {
             let chain = lock(&self.memory).state.chain.clone();
             self.adopt_state(file.read(&chain)?);
-            status.version = version;
+            (status.version, status.deferred_paths) = (version, deferred_paths);
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use hinterland_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::deferred::{DeferredStates, remove_files};
 use crate::{Contradiction, TrustState, TrustedBlock};
 
 /// The name of the trust file in a devnet's directory.
@@ -19,7 +20,7 @@ pub const DEVNET_TRUST_FILE: &str = "trust.json";
 /// The environment variable whose value `off` turns the default trust file off.
 pub const TRUST_FILE_VARIABLE: &str = "HINTERLAND_TRUST_FILE";
 const FORMAT_VERSION: u32 = 1;
-/// A paused process may hold the lock.
+/// A paused process may hold the lock, so a writer then defers its state.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 
@@ -115,7 +116,8 @@ pub struct Import {
 }
 
 /// Writers hold `flock` on `PATH.lock` and replace the file by a rename, so readers need no lock. If
-/// the path is a symbolic link, both apply to its target.
+/// the path is a symbolic link, both apply to its target. A writer that does not get the lock leaves its
+/// state in `PATH.deferred`, which counts as part of the file.
 #[derive(Debug, Clone)]
 pub struct TrustFile {
     path: PathBuf,
@@ -133,6 +135,32 @@ impl TrustFile {
     /// Returns the file's state, whose proofs are verified unless `chain` has them. A missing file
     /// has the state of genesis.
     pub fn read(&self, chain: &Chain) -> Result<TrustState, TrustError> {
+        Ok(self.read_with_deferred(chain)?.0)
+    }
+
+    /// Returns the paths of the deferred states. The content of a path never changes.
+    pub fn list_deferred_paths(&self) -> Vec<PathBuf> {
+        DeferredStates::new(&self.path).list_paths()
+    }
+
+    /// Also returns the paths of the deferred states that the result covers.
+    fn read_with_deferred(&self, chain: &Chain) -> Result<(TrustState, Vec<PathBuf>), TrustError> {
+        // A writer removes a deferred state only after it has stored its successor.
+        let deferred = DeferredStates::new(&self.path).read_files();
+        let deferred = deferred.map_err(|error| self.create_io_error("read", error))?;
+        let mut state = self.read_main_file(chain)?;
+        for (path, bytes) in &deferred {
+            let other = decode_state(bytes, chain).map_err(|error| TrustError::Invalid {
+                path: path.clone(),
+                reason: error.to_string(),
+            })?;
+            // An import may have abandoned that state.
+            state = state.merge(&other).unwrap_or(state);
+        }
+        Ok((state, deferred.into_iter().map(|(path, _)| path).collect()))
+    }
+
+    fn read_main_file(&self, chain: &Chain) -> Result<TrustState, TrustError> {
         if !self.path.exists() {
             return Ok(TrustState::new(Arc::new(chain.to_genesis())));
         }
@@ -157,28 +185,40 @@ impl TrustFile {
         state: &TrustState,
         is_ancestor: impl FnOnce(TrustedBlock) -> bool,
     ) -> Result<TrustState, TrustError> {
-        let _lock = self.acquire_lock()?;
-        let previous = self.read(&state.chain)?;
+        // A deferred state shows that the holder has exceeded the timeout already.
+        let is_holder_late = !self.list_deferred_paths().is_empty();
+        let lock = self.try_lock(if is_holder_late { Duration::ZERO } else { LOCK_TIMEOUT })?;
+        let (previous, deferred_paths) = self.read_with_deferred(&state.chain)?;
         let mut merged = previous.merge(state).map_err(|error| self.create_error(error))?;
         if previous.latest_block.is_some_and(|block| !is_ancestor(block)) {
             merged.latest_block = previous.latest_block;
         }
-        self.replace_state(&previous, &merged)?;
+        match lock {
+            Some(_) => self.replace_state(&previous, &merged, &deferred_paths)?,
+            None => DeferredStates::new(&self.path)
+                .replace_files(&deferred_paths, &merged)
+                .map_err(|error| self.create_io_error("write", error))?,
+        }
         Ok(merged)
     }
 
-    /// Writes the file's own state again, which shows whether a later state could be written.
+    /// Writes the file's own state again, which shows whether a later state could be written. It does
+    /// not wait for another writer.
     pub fn rewrite(&self, chain: &Chain) -> Result<(), TrustError> {
-        let _lock = self.acquire_lock()?;
-        write_state(&self.path, &self.read(chain)?)
-            .map_err(|error| self.create_io_error("write", error))
+        let lock = self.try_lock(Duration::ZERO)?;
+        let state = self.read(chain)?;
+        let result = match lock {
+            Some(_) => write_state(&self.path, &state),
+            None => DeferredStates::new(&self.path).probe_directory(&state),
+        };
+        result.map_err(|error| self.create_io_error("write", error))
     }
 
     /// Applies [`TrustState::import`] to the file.
     pub fn import(&self, chain: &Chain) -> Result<Import, TrustError> {
         self.create_directory()?;
         let _lock = self.acquire_lock()?;
-        let previous = self.read(chain)?;
+        let (previous, deferred_paths) = self.read_with_deferred(chain)?;
         let state = previous.import(&Arc::new(chain.clone()));
         let state = state.map_err(|error| self.create_error(error))?;
         let is_replaced = previous.check_chain(&state.chain).is_err()
@@ -188,16 +228,26 @@ impl TrustFile {
         if let Some(backup) = &backup {
             write_state(backup, &previous).map_err(|error| self.create_io_error("copy", error))?;
         }
-        self.replace_state(&previous, &state)?;
+        self.replace_state(&previous, &state, &deferred_paths)?;
         Ok(Import { previous, state, backup })
     }
 
-    fn replace_state(&self, previous: &TrustState, state: &TrustState) -> Result<(), TrustError> {
+    fn replace_state(
+        &self,
+        previous: &TrustState,
+        state: &TrustState,
+        deferred_paths: &[PathBuf],
+    ) -> Result<(), TrustError> {
         let get_version = |state: &TrustState| (state.chain.epoch(), state.latest_block);
-        if get_version(previous) == get_version(state) && self.path.exists() {
+        if get_version(previous) == get_version(state)
+            && self.path.exists()
+            && deferred_paths.is_empty()
+        {
             return Ok(());
         }
-        write_state(&self.path, state).map_err(|error| self.create_io_error("write", error))
+        write_state(&self.path, state).map_err(|error| self.create_io_error("write", error))?;
+        remove_files(deferred_paths);
+        Ok(())
     }
 
     /// Returns once no other process writes the file, or fails after `LOCK_TIMEOUT`.
@@ -206,19 +256,26 @@ impl TrustFile {
     }
 
     fn acquire_lock(&self) -> Result<FileLock, TrustError> {
+        let create_error = || self.create_io_error("lock", TryLockError::WouldBlock.into());
+        self.try_lock(LOCK_TIMEOUT)?.ok_or_else(create_error)
+    }
+
+    /// Returns `None` if another writer holds the lock throughout `timeout`.
+    fn try_lock(&self, timeout: Duration) -> Result<Option<FileLock>, TrustError> {
         let acquire = || {
             let lock = File::options()
                 .create(true)
                 .append(true)
                 .open(resolve_symbolic_links(&self.path).with_added_extension("lock"))?;
-            let deadline = Instant::now() + LOCK_TIMEOUT;
+            let deadline = Instant::now() + timeout;
             loop {
                 match lock.try_lock() {
-                    Ok(()) => return Ok(FileLock(lock)),
+                    Ok(()) => return Ok(Some(FileLock(lock))),
                     Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                         std::thread::sleep(LOCK_RETRY_DELAY)
                     }
-                    Err(error) => return Err(io::Error::other(error)),
+                    Err(TryLockError::WouldBlock) => return Ok(None),
+                    Err(TryLockError::Error(error)) => return Err(error),
                 }
             }
         };
@@ -265,7 +322,7 @@ pub fn encode_state(TrustState { chain, latest_block }: &TrustState) -> String {
     serde_json::to_string(&content).expect("the content is JSON") + "\n"
 }
 
-fn write_state(path: &Path, state: &TrustState) -> io::Result<()> {
+pub(crate) fn write_state(path: &Path, state: &TrustState) -> io::Result<()> {
     let path = &resolve_symbolic_links(path);
     let temporary_path = path.with_added_extension("tmp");
     let mut file = File::create(&temporary_path)?;

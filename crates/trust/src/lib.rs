@@ -3,6 +3,7 @@
 //! It is the one record that a restore of the nodes' disks does not roll back. `state` has the rules
 //! without I/O, and `file` has the format, the lock and the location, which the Python client shares.
 
+mod deferred;
 mod file;
 mod state;
 #[cfg(test)]

@@ -147,3 +147,22 @@ fn symbolic_link_stays_and_its_target_is_written() {
     assert!(link.path().is_symlink());
     assert!(!link.path().with_added_extension("lock").exists(), "the target has the only lock");
 }
+
+#[test]
+fn holder_of_the_lock_blocks_no_writer_and_erases_no_evidence() {
+    let (fixture, _directory, file) = create_file();
+    let lock = fs::File::create(file.path().with_added_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    file.rewrite(&fixture.chain).unwrap();
+    let [older, newer, other] =
+        [5, 10, 20].map(|height| create_state(&fixture, create_block(0, height, height)));
+    merge_linked(&file, &newer).unwrap();
+    // The holder continues with the state that it had before its pause.
+    fs::write(file.path(), encode_state(&older)).unwrap();
+    assert_eq!(file.read(&fixture.chain).unwrap().latest_block, newer.latest_block);
+
+    lock.unlock().unwrap();
+    file.merge(&other, |block| Some(block) == older.latest_block).unwrap();
+    assert_eq!(file.list_deferred_paths(), Vec::<std::path::PathBuf>::new());
+    assert_eq!(fs::read_to_string(file.path()).unwrap(), encode_state(&newer));
+}

@@ -6,7 +6,7 @@ use hinterland_api_types::ErrorCode;
 use hinterland_client_core::dispatcher::{Request, RequestId};
 use hinterland_client_core::limits::MAX_SMALL_BODY_BYTES;
 use hinterland_client_core::router::Reply;
-use hinterland_types::Token;
+use hinterland_types::{Batch, Intent, Token};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -50,7 +50,13 @@ async fn send_request(
 ) -> (RequestId, Reply, Instant) {
     let node = request.producer.into();
     let exchange = async {
-        reader.check_trust_writes().map_err(NodeError::from_transport)?;
+        // A withdrawal settles nothing, and its trade may settle while it waits.
+        if let Err(error) = reader.check_trust_writes()
+            && !borsh::from_slice::<Batch>(&request.body)
+                .is_ok_and(|batch| batch.intent() == Intent::Withdraw)
+        {
+            return Err(NodeError::from_transport(error));
+        }
         let response = reader.transport().send_request(
             node,
             "/v1/batches",
