@@ -20,7 +20,7 @@ The outbox's file is unchanged, so `eb350c3` and this version open each other's.
 
 ## Test
 
-`sequencer/model_tests.rs` runs the real sequencer and tracker against the [client core's model](../clients/order-of-calls.md), with 14 faults in every interval of up to four calls. A list stands for the SQLite file, because the test makes millions of runs.
+`sequencer/model_tests.rs` runs the real sequencer and tracker against the [client core's model](../clients/order-of-calls.md), with 15 faults in every interval of up to four calls. A list stands for the SQLite file, because the test makes millions of runs.
 The selection of what a restore reopens moved from SQL to Rust for that reason. Beyond the model, the test requires that every stored status is true at the end, that a correction takes effect within three blocks of a working link, and that a recovery neither loses nor undoes one.
 
 The test found three mistakes in the new code before it ran on a network:

@@ -242,3 +242,16 @@ fn confirmation_ranks_at_its_signature_if_the_blocks_may_precede_a_stall() {
     harness.run_until(12_000);
     assert_eq!(harness.sent[0].batch.intent(), Intent::Confirm);
 }
+
+#[test]
+fn confirmation_joins_no_batch_that_ranks_before_its_call() {
+    let mut harness = Harness::without_block(Default::default(), Default::default());
+    for (time_ms, tag) in [(500, 0), (6_000, 1)] {
+        harness.time_ms = time_ms;
+        harness.submit_trades(tag..tag + 1);
+    }
+    harness.finalize_block(20, &[]);
+    harness.run_until(10_500);
+    let intents = BTreeSet::from_iter(harness.sent.iter().map(|sent| sent.batch.intent()));
+    assert_eq!(intents.len(), 2, "{intents:?}");
+}

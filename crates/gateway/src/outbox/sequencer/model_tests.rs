@@ -27,6 +27,8 @@ enum Fault {
     Outage,
     /// No archive answers, so no id is checked and no overtaken terms are looked up.
     SilentArchives,
+    /// The same, and the gateway restarts at the end.
+    SilentArchivesAndRestart,
     /// The calls are one block apart.
     Burst,
     FullQuota,
@@ -40,12 +42,13 @@ enum Fault {
     Restore,
 }
 
-const FAULTS: [Fault; 14] = [
+const FAULTS: [Fault; 15] = [
     Fault::Link(Link::Down),
     Fault::Link(Link::Dropping),
     Fault::Link(Link::Delaying),
     Fault::Outage,
     Fault::SilentArchives,
+    Fault::SilentArchivesAndRestart,
     Fault::Burst,
     Fault::FullQuota,
     Fault::SlowCheck,
@@ -135,7 +138,8 @@ impl Run {
             Fault::SlowCheck => Link::SlowReads,
             _ => Link::Up,
         };
-        self.gateway.has_archives = fault != Fault::SilentArchives;
+        self.gateway.has_archives =
+            !matches!(fault, Fault::SilentArchives | Fault::SilentArchivesAndRestart);
         self.network.is_suspended = fault == Fault::SlowCheck;
         if fault == Fault::FullQuota {
             // The library keeps a refused trade only while another one can release quota.
@@ -289,7 +293,7 @@ impl Run {
                 }
                 match fault {
                     Fault::Outage => self.run_blocks(BATCH_LIFETIME_BLOCKS),
-                    Fault::Restart(_) => {
+                    Fault::Restart(_) | Fault::SilentArchivesAndRestart => {
                         self.earlier_count = self.calls.len();
                         self.gateway.restart(&self.network);
                     }
