@@ -28,7 +28,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use hinterland_client_core::clock::{ChainClock, Now, get_slot_time};
 use hinterland_types::{
-    BlockHeader, Chain, Directory, EpochRegistry, FinalityProof, Height, Name, ProofError,
+    BlockHeader, Chain, Directory, EpochRegistry, FinalityProof, Height, Name, NodeId, ProofError,
     SigningKey, Timestamp, Token,
 };
 use tokio::sync::OnceCell;
@@ -110,6 +110,8 @@ struct ReaderState {
     refreshed_at: tokio::sync::Mutex<Option<tokio::time::Instant>>,
     /// Held by a search's request to a node that has timed out.
     search_retry_lock: tokio::sync::Mutex<()>,
+    /// The node that has completed the latest search alone. The next search asks it first.
+    search_node: std::sync::Mutex<Option<NodeId>>,
     /// The index of the validator that is asked first.
     preferred_index: AtomicUsize,
     clock: Mutex<ChainClock>,
@@ -154,6 +156,7 @@ impl ChainReader {
             is_synchronized: OnceCell::new(),
             refreshed_at: Default::default(),
             search_retry_lock: Default::default(),
+            search_node: Default::default(),
             preferred_index: AtomicUsize::new(rand::random::<u16>().into()),
             clock: ChainClock::new(chain.parameters().block_interval()).into(),
             feed_progress: FeedProgress::new(),

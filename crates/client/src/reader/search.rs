@@ -56,8 +56,14 @@ impl<'a> ResultSearch<'a> {
     /// Asks one node at a time until one has searched all heights. Its proofs decide the queries that
     /// have a delivery, so that no other node has to send them.
     pub async fn query_single_node(&self, received_bytes: Arc<AtomicUsize>) {
-        for node in self.reader.list_nodes(&HISTORY_ROLES, rand::random::<u16>().into()) {
+        let lock_node = || self.reader.0.search_node.lock().expect("no holder of the node panics");
+        // It is taken, so that a node whose search fails or is cancelled is not preferred again.
+        let preferred_node = lock_node().take();
+        let mut nodes = self.reader.list_nodes(&HISTORY_ROLES, rand::random::<u16>().into());
+        nodes.sort_by_key(|&node| Some(node) != preferred_node);
+        for node in nodes {
             if self.query_node(node, received_bytes.clone()).await.is_ok() {
+                *lock_node() = Some(node);
                 return;
             }
         }

@@ -6,6 +6,7 @@ use hinterland_types::{Outcome, Slot, Trade};
 
 use super::*;
 use crate::ClientOptions;
+use crate::mock_node::connect_to_nodes;
 
 fn create_buyer(fixture: &Fixture) -> ChainReader {
     let name = get_utility_name(0);
@@ -59,4 +60,25 @@ async fn feed_confirms_no_absence_of_a_later_result() {
     let fixture = Fixture::new(&FixtureConfig::default());
     let (reader, queries) = (create_buyer(&fixture), create_query(fixture.create_trade("a", 0, 1)));
     assert_eq!(ResultSearch::new(&reader, &queries, 1..2).scan_feed().now_or_never(), Some(None));
+}
+
+#[tokio::test]
+async fn search_starts_with_the_node_that_has_completed_the_previous_one() {
+    let fixture = Fixture::new(&FixtureConfig::default());
+    let asked_nodes = Arc::new(Mutex::new(Vec::new()));
+    let log = asked_nodes.clone();
+    let respond = move |node: NodeId, _: &str| {
+        log.lock().unwrap().push(node);
+        let page = SearchResponse { height: Height(2), end_height: Height(1), blocks: Vec::new() };
+        let status = if node == NodeId::new(Role::Validator, 2) { 200 } else { 502 };
+        (status, serde_json::to_vec(&page).unwrap())
+    };
+    let reader =
+        connect_to_nodes(fixture.chain.clone(), Duration::ZERO, Default::default(), respond).await;
+    let queries = create_query(fixture.create_trade("a", 0, 1));
+    for _ in 0..2 {
+        asked_nodes.lock().unwrap().clear();
+        ResultSearch::new(&reader, &queries, 1..2).query_single_node(Arc::default()).await;
+    }
+    assert_eq!(*asked_nodes.lock().unwrap(), [NodeId::new(Role::Validator, 2)]);
 }
