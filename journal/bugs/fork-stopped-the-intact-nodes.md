@@ -23,3 +23,5 @@ The other nodes cannot tell that evidence from a forgery with leaked keys.
 
 **Tests.** `tests::forks::` in `hinterland-consensus`, `fork_halts_both_branches_…` in the end-to-end tests, and the mutations `fork-proof-of-earlier-view` and `unverified-fork-proof`. The simulator fails if any node halts within the fault model.
 `spec/` does not model what follows a fork. Five tests asserted that the intact node exits or that the later branch continues, and now assert that both branches halt.
+
+A tester (a model) then noted that `deploy` ignored a new `watermark_root` for existing hosts. It now updates their configurations and units, and prints the steps (`deploy_applies_a_new_watermark_root_to_the_existing_hosts`).

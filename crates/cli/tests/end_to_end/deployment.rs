@@ -248,6 +248,23 @@ fn deploy_needs_only_public_keys_and_warns_of_single_points_of_failure() {
 }
 
 #[test]
+fn deploy_applies_a_new_watermark_root_to_the_existing_hosts() {
+    let workspace = Workspace::new();
+    let inventory = write_consortium_inventory(&workspace);
+    let command = "deploy --inventory inventory.toml --output out";
+    workspace.run_command(command, 0);
+    workspace.write_file("inventory.toml", &inventory.replace("/mnt/w", "/mnt/other"));
+    let output = workspace.run_command(command, 0);
+    assert!(output.stderr.contains("one node at a time"), "{output:?}");
+    for path in ["config/validator-3.toml", "systemd/hinterland@.service"] {
+        let text =
+            fs::read_to_string(workspace.resolve_path(&format!("out/hosts/h3/{path}"))).unwrap();
+        assert!(text.contains("/mnt/other") && !text.contains("/mnt/w"), "{text}");
+    }
+    workspace.run_command(command, 1);
+}
+
+#[test]
 fn deploy_refuses_an_invalid_inventory_and_leaves_no_output() {
     let workspace = Workspace::new();
     let inventory = write_consortium_inventory(&workspace);

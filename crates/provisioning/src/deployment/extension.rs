@@ -11,10 +11,10 @@ use hinterland_types::{
     AdminAction, Chain, Epoch, NodeChange, NodeId, NodeUpdate, Role, SignedTransaction, Timestamp,
 };
 
-use super::inventory::{HostEntry, Inventory, Placement, place_nodes};
+use super::inventory::{HostEntry, Installation, Inventory, Placement, place_nodes};
 use super::{
     Deployment, KeySource, check_watermark_root, collect_regions, failure_domains, get_host_layout,
-    prepare_hosts, write_hosts,
+    prepare_hosts, systemd, write_hosts,
 };
 use crate::credit_limits::{create_proposal, get_proposal_expiry};
 use crate::files::{
@@ -27,13 +27,17 @@ use crate::manifest::{NodeEntry, check_node_addresses};
 const PROPOSAL_DIRECTORY: &str = "node-changes";
 const REGIONS_INSTRUCTION: &str = "[regions] has changed. Copy the configuration files to the \
                                    existing hosts, and restart their nodes one host at a time.";
+const WATERMARK_INSTRUCTION: &str = "watermark_root has changed. On each existing host, create that \
+    directory and install the new systemd units. Then, one node at a time, stop the node, move its watermark \
+    to the new epoch_floor_file, copy its configuration file, start it and wait until `hinterland status` \
+    passes. If over f validators move at once, the chain waits for a restore.";
 
 /// The nodes of each host directory, by host name.
 type DeployedHosts = BTreeMap<String, Vec<NodeId>>;
 
 /// Writes a directory for each host that has none, and the proposal that adds its nodes in `epoch`.
 /// The default epoch follows that of the latest proposal. A failure removes the new directories.
-/// Then updates `[regions]` in the other hosts' configuration files.
+/// Then updates `[regions]` and the watermarks' paths in the other hosts' configuration files.
 pub(super) fn extend_deployment(
     inventory: &Inventory,
     base_directory: &Path,
@@ -83,6 +87,9 @@ pub(super) fn extend_deployment(
         let change = NodeChange { updates: Vec::new(), ..expired.clone() };
         instructions.push(write_proposal(output, &chain, change, epoch, Some(expired))?);
     }
+    if update_watermark_paths(output, &chain, &inventory.installation, &old)? {
+        instructions.insert(0, WATERMARK_INSTRUCTION.into());
+    }
     let mut have_regions_changed = false;
     for Placement { node, host, .. } in old {
         let path = get_host_layout(output, host).get_config_file(node);
@@ -107,6 +114,30 @@ pub(super) fn extend_deployment(
         format!("the inventory omits host {name}; only `change-nodes --remove` removes its nodes")
     }));
     Ok(Deployment { chain, warnings, instruction: Some(instructions.join("\n")) })
+}
+
+/// Configures the watermarks under `watermark_root`, and returns whether any was elsewhere.
+fn update_watermark_paths(
+    output: &Layout,
+    chain: &Chain,
+    installation: &Installation,
+    placements: &[Placement],
+) -> Result<bool> {
+    let Some(root) = &installation.watermark_root else { return Ok(false) };
+    let mut has_changed = false;
+    for &Placement { node, host, .. } in placements {
+        let layout = get_host_layout(output, host);
+        let path = layout.get_config_file(node);
+        let config: NodeConfig = read_toml(&path)?;
+        if config.epoch_floor_file.as_ref().is_some_and(|path| path.starts_with(root)) {
+            continue;
+        }
+        systemd::replace_service(&layout.directory.join("systemd"), installation)?;
+        let epoch_floor_file = installation.get_watermark_path(chain, node);
+        NodeConfig { epoch_floor_file, ..config }.save(&path)?;
+        has_changed = true;
+    }
+    Ok(has_changed)
 }
 
 fn list_entries(directory: &Path) -> Result<Vec<(String, PathBuf)>> {

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hinterland_types::{NodeId, Role};
+use hinterland_types::{Chain, NodeId, Role};
 use serde::Deserialize;
 
 use crate::files::read_toml;
@@ -34,6 +34,13 @@ pub(super) struct Installation {
     /// Holds the watermarks, on a volume that no image or backup of the host includes.
     pub watermark_root: Option<String>,
     pub user: String,
+}
+
+impl Installation {
+    pub fn get_watermark_path(&self, chain: &Chain, node: NodeId) -> Option<PathBuf> {
+        let root = self.watermark_root.as_ref()?;
+        Some(format!("{root}/{node}.{:.16}.epochs", chain.id().to_string()).into())
+    }
 }
 
 impl Default for Installation {

@@ -216,8 +216,7 @@ fn write_host(
             genesis_file: relative.genesis_file(),
             chain_id: chain.id(),
             key_file: relative.get_key_files(node).secret_file,
-            epoch_floor_file: (installation.watermark_root.as_ref())
-                .map(|root| format!("{root}/{node}.{:.16}.epochs", chain.id().to_string()).into()),
+            epoch_floor_file: installation.get_watermark_path(chain, node),
             release_directory: None,
             trust_file: None,
             min_network_delay_ms: None,

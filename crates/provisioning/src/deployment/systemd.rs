@@ -1,5 +1,6 @@
 //! The systemd units of a host.
 
+use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
@@ -8,9 +9,9 @@ use hinterland_types::NodeId;
 use super::inventory::Installation;
 use crate::files::{PUBLIC_MODE, create_file};
 
-/// Writes the template `hinterland@.service`, and `hinterland.target`, which starts `nodes`. The keys
-/// are writable because a node erases those that an epoch retires.
-pub(super) fn write_units(directory: &Path, paths: &Installation, nodes: &[NodeId]) -> Result<()> {
+/// Writes the template `hinterland@.service`. The keys are writable because a node erases those that an
+/// epoch retires.
+pub(super) fn replace_service(directory: &Path, paths: &Installation) -> Result<()> {
     let Installation { executable, host_directory, data_root, watermark_root, user } = paths;
     let volumes = Vec::from_iter([data_root].into_iter().chain(watermark_root).cloned()).join(" ");
     let service = format!(
@@ -39,6 +40,15 @@ ProtectSystem=strict
 ReadWritePaths={volumes} {host_directory}/keys
 "
     );
+    let path = directory.join("hinterland@.service");
+    // If the file remains, its creation reports that.
+    fs::remove_file(&path).ok();
+    create_file(&path, &service, PUBLIC_MODE)
+}
+
+/// Writes the service, and `hinterland.target`, which starts `nodes`.
+pub(super) fn write_units(directory: &Path, paths: &Installation, nodes: &[NodeId]) -> Result<()> {
+    replace_service(directory, paths)?;
     let dependencies: String =
         nodes.iter().map(|node| format!("Wants=hinterland@{node}.service\n")).collect();
     let target = format!(
@@ -49,6 +59,5 @@ Description=The Hinterland nodes of this host
 WantedBy=multi-user.target
 "
     );
-    create_file(&directory.join("hinterland@.service"), &service, PUBLIC_MODE)?;
     create_file(&directory.join("hinterland.target"), &target, PUBLIC_MODE)
 }
