@@ -11,6 +11,8 @@ missing block. Three flags and two timestamps held the state of that file. Each 
 
 ## The design
 
+The first row of the table was wrong: a rollback of 2 s lost a settled trade, and [each vote is now synced](../bugs/short-rollback-lost-a-settled-trade.md).
+
 The floor became a watermark, as in the slashing protection of Web3Signer. It adds the validator's last durable vote and its own birth time. A validator is rolled back if the watermark is ahead of its safety record,
 lost, or a copy. It then signs no status until it has recovered from others, so a rolled-back quorum stops, and only a restore certificate resumes it.
 
@@ -55,10 +57,10 @@ a node's behaviour depends on nothing else. So Q finalizes blocks in the second 
 
 Every remedy is therefore a record outside the image, or a person's consent to each start. Two such records exist. A member's trust file refuses the fork at that member, and a watermark on another volume protects the validator itself.
 
-The same argument covers a backup of data and keys by an earlier release, which equals an upgrade, and a rollback by less than the write interval after a crash, which equals that crash.
+The same argument covers a backup of data and keys by an earlier release, which equals an upgrade. A node that was not rolled back [halts both branches](../bugs/fork-stopped-the-intact-nodes.md) when it returns.
 
 ## Cost
 
-A validator writes one small file every 10 s, on its own thread. Moving over f + 1 validators to new disks at once now needs a certificate, and so does the only validator of a chain after the loss of its disk.
+A validator syncs one small file before each vote, in parallel with its log. Moving over f + 1 validators to new disks at once now needs a certificate, and so does the only validator of a chain after the loss of its disk.
 
 Tests: `watermark::` in the tests of `hinterland-node`, `restore::` and `epochs::recovery::` in the end-to-end tests, and the scenario `all-restored-by-certificate`.
