@@ -19,7 +19,7 @@ The summary names the abandoned final blocks and the gaps, and `approve` needs t
 
 **Formats.** The new fields are at the end of the plan's binary form, and only if one is set, so the approvals of a plan of `eb350c3` stay valid.
 
-**Cost.** A report scrubs its log for up to 10 s, and verifies its snapshot, for which it holds the state twice.
+**Cost.** A report scrubs its log and its packs for about 10 s each, and verifies its snapshot, for which it holds the state twice.
 
 **Tests.** `nodes_load_a_near_snapshot_if_the_newest_backup_lacks_their_next_block` with the mutation `no-snapshot-after-refusals`, `plan_cannot_resume_unless_every_node_can_obtain_the_start_block`,
 `blocks_that_only_a_node_outside_the_epoch_holds_are_imported_before_any_signature`, and the [property test](../storage/restore-property-test.md).

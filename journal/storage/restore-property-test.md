@@ -21,3 +21,6 @@ The oracle reads the files without the restore's code: a block is held if a log 
 A seed therefore fixes the choices and not the bytes. A failure prints each node's copy and faults.
 
 **CI** runs eight seeds with a directory, and three with SeaweedFS behind a proxy that adds 30 ms.
+
+**Found so far.** Seed 97, the first failure in 98: a report did not read the packs below its checkpoint, so a truncated one gave a plan without `gaps`, and `status` failed after the restore.
+The report now scrubs the packs too, which `report_finds_a_truncated_pack_below_its_checkpoint` checks.

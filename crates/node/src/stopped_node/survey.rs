@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hinterland_consensus::HistoryStore;
 use hinterland_ledger::SnapshotImporter;
-use hinterland_storage::{Scrubber, StorageError, StoreReader, ignore_corruption};
+use hinterland_storage::{ObjectScrubber, Scrubber, StorageError, StoreReader, ignore_corruption};
 use hinterland_types::{BlockRun, BlockState, Chain, FinalityProof, Height, ServedBlocks};
 
 use super::StoppedNode;
@@ -20,8 +20,7 @@ impl StoppedNode {
     /// Reads everything that a peer would need from this node.
     pub(super) fn survey_blocks(&mut self) -> Result<ServedBlocks> {
         let log = self.restored.store.create_reader();
-        let (mut scrubber, started_at) = (Scrubber::new(log.clone()), Instant::now());
-        while started_at.elapsed() < MAX_SCRUB_TIME && scrubber.verify_next_block()? {}
+        scrub_blocks(&log)?;
 
         let final_height = self.restored.executor.get_view().block().height;
         let mut has_snapshot = self.verify_snapshot()?;
@@ -60,6 +59,19 @@ impl StoppedNode {
     pub fn get_last_final_height(&self) -> Height {
         self.restored.store.create_reader().get_greatest_height()
     }
+}
+
+/// Records the damage in the segments and in the packs, so that the plan can name the gaps.
+fn scrub_blocks(log: &StoreReader) -> Result<()> {
+    let (mut scrubber, started_at) = (Scrubber::new(log.clone()), Instant::now());
+    while started_at.elapsed() < MAX_SCRUB_TIME && scrubber.verify_next_block()? {}
+    let Some(objects) = log.get_objects() else { return Ok(()) };
+    let (mut scrubber, started_at) =
+        (ObjectScrubber::new(objects.clone(), log.clone()), Instant::now());
+    while (scrubber.is_first_pass() || started_at.elapsed() < MAX_SCRUB_TIME)
+        && scrubber.verify_next_pack()?
+    {}
+    Ok(())
 }
 
 fn import_snapshot(history: &DiskHistory, chain: Arc<Chain>) -> Result<bool> {

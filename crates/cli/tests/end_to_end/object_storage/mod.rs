@@ -295,3 +295,16 @@ fn report_fails_if_the_store_does_not_answer_and_warns_if_it_is_empty() {
     let stderr = workspace.run_command(report, 0).stderr;
     assert!(stderr.contains("are absent or corrupt in"), "{stderr}");
 }
+
+#[test]
+fn report_finds_a_truncated_pack_below_its_checkpoint() {
+    let (workspace, _) = start_archived_devnet(create_store_directory);
+    workspace.wait_for_eviction("archive-0");
+    workspace.run_command("devnet down --dir net", 0);
+    let pack = workspace.resolve_path(&workspace.list_files("store-0/archive-0/blocks/0000000")[0]);
+    let content = fs::read(&pack).unwrap();
+    fs::write(&pack, &content[..content.len() - 1]).unwrap();
+    let report = "restore report --dir net --node archive-0 --output reports";
+    assert!(workspace.run_command(report, 0).stderr.contains("are absent or corrupt in"));
+    assert_ne!(workspace.read_json("reports/archive-0.json")["held_heights"][0][0], 1);
+}
