@@ -11,7 +11,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
 use crate::inbox::Inbox;
-use crate::releases::{Predecessor, ReleaseDirectory, store_data_release, undo_release};
+use crate::releases::{
+    Predecessor, ReleaseDirectory, is_release_undone, store_data_release, undo_release,
+};
 
 /// How long a node waits for the last block of the old release. It otherwise fetches that afterwards.
 const LAST_BLOCK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -59,7 +61,7 @@ impl ReleaseSwitch {
             chain.iter_epochs().rev().take_while(|c| c.release() == chain.release());
         let first_epoch = earlier_epochs.last().expect("the epoch of chain is among them");
         self.api.wait_for_height(first_epoch.start_block().height.next()).await;
-        self.store_marker().await;
+        self.store_marker(true).await;
     }
 
     /// A new chain, and one whose nodes have restarted together, reach this binary's rules without a release.
@@ -72,21 +74,20 @@ impl ReleaseSwitch {
             }
             height = view.block().height.next();
         }
-        self.store_marker().await;
+        self.store_marker(false).await;
     }
 
-    async fn store_marker(&self) {
+    async fn store_marker(&self, is_scheduled: bool) {
         let directory = self.data_directory.clone();
         if let Ok(Err(cause)) =
-            tokio::task::spawn_blocking(move || store_data_release(&directory)).await
+            tokio::task::spawn_blocking(move || store_data_release(&directory, is_scheduled)).await
         {
             self.inbox.push_failure(NodeError::File { path: self.data_directory.clone(), cause });
         }
     }
 
     async fn switch_release(&self, chain: &Chain, release: Option<Release>) {
-        let is_undone = release < Some(Release::OWN) && chain.iter_restores().next().is_some();
-        if is_undone && Predecessor::find().is_some() {
+        if Predecessor::find().is_some() && is_release_undone(&self.data_directory, chain) {
             return self.inbox.push_failure(undo_release(&self.data_directory));
         }
         let Some(release) = release else { return self.mark_data_without_release().await };

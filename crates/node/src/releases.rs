@@ -23,6 +23,8 @@ const PREDECESSOR_VARIABLE: &str = "_HINTERLAND_PREDECESSOR";
 const INSTALLED_VARIABLE: &str = "_HINTERLAND_INSTALLED_BINARY";
 /// Names the latest release that has stored a final block in the data directory.
 const MARKER_FILE_NAME: &str = "release";
+/// Names the latest release that has done so although no epoch has a release, as after a common restart.
+const UNSCHEDULED_MARKER_FILE_NAME: &str = "release-unscheduled";
 /// Only the owner may change a staged binary or its directory, whatever the umask and the mode of the
 /// source are. The nodes may run as another user.
 const STAGED_MODE: u32 = 0o755;
@@ -149,7 +151,7 @@ pub(crate) fn undo_release(data_directory: &Path) -> NodeError {
 /// Returns the release whose binary must open the data directory: that of the epoch of `chain`, unless a
 /// later one has stored blocks there.
 pub(crate) fn select_release(config: &NodeConfig, chain: &Chain) -> Option<Release> {
-    let stored_release = read_marker(&config.data_directory);
+    let stored_release = read_marker(&config.data_directory.join(MARKER_FILE_NAME));
     let is_undone = stored_release > chain.release()
         && (stored_release > Some(Release::OWN) || Predecessor::find().is_some());
     (if is_undone { stored_release } else { chain.release() })
@@ -210,7 +212,7 @@ impl StagedCheck {
 
 /// Fails if a later release than that of this binary may have changed the data directory.
 pub(crate) fn check_data_release(config: &NodeConfig) -> Result<(), NodeError> {
-    match read_marker(&config.data_directory) {
+    match read_marker(&config.data_directory.join(MARKER_FILE_NAME)) {
         Some(release) if release > Release::OWN => {
             let path = config.get_release_directory().get_binary_path(release);
             Err(NodeError::LaterRelease { release, path })
@@ -219,24 +221,51 @@ pub(crate) fn check_data_release(config: &NodeConfig) -> Result<(), NodeError> {
     }
 }
 
-fn read_marker(data_directory: &Path) -> Option<Release> {
-    fs::read_to_string(data_directory.join(MARKER_FILE_NAME)).ok()?.trim().parse().ok()
+/// Returns whether a restore has returned `chain` to an earlier release than this binary's. A release that
+/// no epoch has started leaves no trace in the epochs, so for it an earlier restore shows nothing.
+pub(crate) fn is_release_undone(data_directory: &Path, chain: &Chain) -> bool {
+    chain.release() < Some(Release::OWN)
+        && chain.iter_restores().next().is_some()
+        && read_marker(&data_directory.join(UNSCHEDULED_MARKER_FILE_NAME)) != Some(Release::OWN)
+}
+
+fn read_marker(path: &Path) -> Option<Release> {
+    fs::read_to_string(path).ok()?.trim().parse().ok()
 }
 
 /// Closes the data directory to earlier releases. A release changes no stored format before this.
-pub(crate) fn store_data_release(data_directory: &Path) -> io::Result<()> {
-    if read_marker(data_directory) == Some(Release::OWN) {
+pub(crate) fn store_data_release(data_directory: &Path, is_scheduled: bool) -> io::Result<()> {
+    if !is_scheduled {
+        store_marker(&data_directory.join(UNSCHEDULED_MARKER_FILE_NAME))?;
+    }
+    store_marker(&data_directory.join(MARKER_FILE_NAME))
+}
+
+fn store_marker(path: &Path) -> io::Result<()> {
+    if read_marker(path) == Some(Release::OWN) {
         return Ok(());
     }
-    let path = data_directory.join(MARKER_FILE_NAME);
     let temporary_path = path.with_added_extension("tmp");
     fs::write(&temporary_path, format!("{}\n", Release::OWN))?;
-    commit_file(&File::open(&temporary_path)?, &temporary_path, &path)
+    commit_file(&File::open(&temporary_path)?, &temporary_path, path)
 }
 
 #[cfg(test)]
 mod tests {
+    use hinterland_types::Epoch;
+    use hinterland_types::testing::Fixture;
+
     use super::*;
+
+    #[test]
+    fn restore_does_not_undo_a_release_that_a_common_restart_has_started() {
+        let (directory, fixture) = (tempfile::tempdir().unwrap(), Fixture::default());
+        let chain = fixture.restore(fixture.chain.genesis_block(), Epoch(100)).chain;
+        for is_scheduled in [true, false] {
+            store_data_release(directory.path(), is_scheduled).unwrap();
+            assert_eq!(is_release_undone(directory.path(), &chain), is_scheduled);
+        }
+    }
 
     #[test]
     fn only_the_owner_can_change_a_staged_binary_and_its_directories() {
