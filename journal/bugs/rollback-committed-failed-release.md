@@ -7,6 +7,7 @@ The flag is part of the plan, so every signer derives the same outcome whichever
 
 The block may have been final if a quorum has locked it. Unless f + 1 reporting validators have no lock above the start of the epoch, it therefore counts in `abandoned_block_count`, which the operators must name.
 
-**Limit.** The binary that writes the plan decides. A rollback to `eb350c3` uses that binary, which has the bug, so check its `start_block` against the last block of the old epoch before anyone signs.
+At first only the old binary could undo a release. A tester (a model) noted that the next rollback is to `eb350c3`, which has the bug. So `--undo-release` lets the new binary do the restore.
+With the tester's script on nodes of `eb350c3`, it undid a certified block in three of six attempts, and the old binary resumed in all six.
 
-**Test.** `only_another_binary_undoes_a_release_and_only_one_without_a_final_block`.
+**Test.** `release_is_undone_by_another_binary_or_on_request_unless_it_has_a_final_block`.

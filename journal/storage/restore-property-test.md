@@ -22,5 +22,13 @@ A seed therefore fixes the choices and not the bytes. A failure prints each node
 
 **CI** runs eight seeds with a directory, and three with SeaweedFS behind a proxy that adds 30 ms.
 
-**Found so far.** Seed 97, the first failure in 98: a report did not read the packs below its checkpoint, so a truncated one gave a plan without `gaps`, and `status` failed after the restore.
-The report now scrubs the packs too, which `report_finds_a_truncated_pack_below_its_checkpoint` checks.
+## What it found
+
+About one seed in 70 failed after all example tests and the testers' scripts had passed.
+
+| Seed | Files | Effect | Fix and test |
+|---|---|---|---|
+| 97 | A truncated pack below the checkpoint | The plan had no `gaps`, and `status` failed after the restore | A report scrubs the packs. `report_finds_a_truncated_pack_below_its_checkpoint` |
+| 101 | The only copy of a block lacked its finalization record, and later final blocks were intact | Those were abandoned, with consent but needlessly | The report replays the block, and proves it through its child. If another node has the block, `plan` advises an import. `final_blocks_above_one_without_its_finalization…` |
+| 259 | Packs of two branches, but no manifest and no epoch proof anywhere | The plan silently continued the abandoned branch | The report refuses, and asks for the certificate. `report_refuses_an_earlier_branch…` |
+| 233 | A log of the restored branch, and the same kind of store | The report refused with correct advice, which the test expected in other words | The test accepts both messages |

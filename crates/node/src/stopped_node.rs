@@ -1,6 +1,7 @@
 //! The steps of a restore of the whole network that read or write the files of one stopped node.
 
 mod import;
+mod refinalize;
 mod survey;
 
 use std::fs;
@@ -78,18 +79,27 @@ impl StoppedNode {
             return Err(NodeError::ForeignDataDirectory { owner });
         }
         check_data_release(config)?;
-        let node = Self::load(config)?;
-        if !node.download_later_checkpoint()? {
-            return Ok(node);
+        let mut node = Self::load(config)?;
+        if node.download_later_checkpoint()? {
+            drop(node);
+            node = Self::load(config)?;
         }
-        drop(node);
-        Self::load(config)
+        let mut height = None;
+        while height.replace(node.get_ledger_height()) < height && node.refinalize_blocks()? {
+            drop(node);
+            node = Self::load(config)?;
+        }
+        Ok(node)
+    }
+
+    fn get_ledger_height(&self) -> Height {
+        self.restored.executor.get_view().block().height
     }
 
     /// Returns whether the objects have a checkpoint that keeps blocks above a gap, at which the ledger ends.
     fn download_later_checkpoint(&self) -> Result<bool, NodeError> {
         let log = self.restored.store.create_reader();
-        let next_height = log.find_next_height(self.restored.executor.get_view().block().height);
+        let next_height = log.find_next_height(self.get_ledger_height());
         let Some((objects, next_height)) = log.get_objects().zip(next_height) else {
             return Ok(false);
         };

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use hinterland_ledger::SnapshotError;
 use hinterland_objects::RequestError;
-use hinterland_types::{ChainId, Height, NodeId, ProofError};
+use hinterland_types::{ChainId, Epoch, Height, NodeId, ProofError};
 
 use crate::files::is_data_loss;
 
@@ -49,6 +49,13 @@ pub enum StorageError {
          manifests/ from a backup, or set another history.object_store.prefix"
     )]
     NoIntactManifest { location: String },
+    #[error(
+        "the object store {location} has blocks of epoch {epoch}, but not the proof that starts it; copy \
+         the file `epochs` from the data directory of another node, or if a restore has started that \
+         epoch, run `hinterland restore install` with its certificate; to abandon those blocks, move the \
+         packs that end above height {kept_height} out of the store"
+    )]
+    UnprovenEpoch { location: String, epoch: Epoch, kept_height: Height },
     #[error(
         "the object store and data_directory have different final blocks at height {height}; if the \
          network was restored, run `hinterland restore install`; otherwise the chain has forked, so keep \

@@ -22,7 +22,7 @@ impl StoppedNode {
         let log = self.restored.store.create_reader();
         scrub_blocks(&log)?;
 
-        let final_height = self.restored.executor.get_view().block().height;
+        let final_height = self.get_ledger_height();
         let mut has_snapshot = self.verify_snapshot()?;
         if !has_snapshot && let Some(proof) = read_intact_proof(&log, final_height)? {
             // A snapshot needs its block, which the log may lack for the latest checkpoint.
@@ -101,7 +101,7 @@ fn list_runs(log: &StoreReader, mut base: Height) -> Result<Vec<BlockRun>> {
         let parent_id = last.header().parent_id;
         match runs.last_mut().filter(|run| run.last.header().compute_id() == parent_id) {
             Some(run) => run.last = last,
-            None => runs.push(BlockRun { first_height: height, last }),
+            None => runs.push(BlockRun { first_height: height, parent_id, last }),
         }
     }
     Ok(runs)

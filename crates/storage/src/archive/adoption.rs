@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use hinterland_types::{BlockHeader, BlockId, Chain, EpochProof, FinalityProof, Height};
+use hinterland_types::{BlockHeader, BlockId, Chain, Epoch, EpochProof, FinalityProof, Height};
 
 use super::listing::{ListedPack, PackListing};
 use super::manifest::Manifest;
@@ -116,9 +116,9 @@ impl ObjectHistory {
 
     /// Removes the blocks that `self.chain` abandons, and adds those above the last one, before the
     /// uploader has started. Above a gap they need a valid finality proof. `known_chain`
-    /// has epochs that a pack may add to `self.chain`.
-    pub(super) fn adopt_later_packs(&mut self, known_chain: &Chain) -> Result<()> {
-        let mut stored_chain = None;
+    /// has epochs that a pack may add to `self.chain`. Returns the latest epoch of a pack that it has read.
+    pub(super) fn adopt_later_packs(&mut self, known_chain: &Chain) -> Result<Epoch> {
+        let (mut stored_chain, mut latest_epoch) = (None, Epoch(0));
         // The proofs of a later epoch may abandon blocks that an earlier attempt has added.
         'attempt: loop {
             self.remove_abandoned_blocks()?;
@@ -126,6 +126,7 @@ impl ObjectHistory {
             for listed in self.list_later_packs()? {
                 let Some(pack) = FoundPack::read(&self.objects, listed)? else { continue };
                 let epoch = pack.proofs.last().expect("a pack has a block").header().epoch;
+                latest_epoch = latest_epoch.max(epoch);
                 if epoch > self.chain.epoch() {
                     if stored_chain.is_none() {
                         stored_chain = Some(self.search_epoch_proofs(known_chain)?);
@@ -161,7 +162,7 @@ impl ObjectHistory {
                 }
             }
             *self.manifest.get_mut() = manifest;
-            return Ok(());
+            return Ok(latest_epoch);
         }
     }
 

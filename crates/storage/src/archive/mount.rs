@@ -95,7 +95,15 @@ fn select_blocks(
             start = history.check_pack_names(height)?;
         }
     }
-    history.adopt_later_packs(&known_chain)?;
+    let epoch = history.adopt_later_packs(&known_chain)?;
+    let kept_epoch = history.manifest.get_mut().last_block.map_or(Epoch(0), |(epoch, _)| epoch);
+    // The selected blocks may then be of a branch that the lost proof abandons.
+    if logged_epoch.is_some()
+        && epoch > kept_epoch.max(known_chain.epoch()).max(history.chain.epoch())
+    {
+        let kept_height = history.get_last_height();
+        return Err(StorageError::UnprovenEpoch { location, epoch, kept_height });
+    }
     if reads_gaps {
         history.adopt_earlier_packs()?;
     }

@@ -76,6 +76,27 @@ fn packs_of_an_abandoned_branch_are_never_taken_for_those_of_the_restored_one() 
 }
 
 #[test]
+fn report_refuses_an_earlier_branch_while_later_packs_are_of_an_epoch_without_a_proof() {
+    let (old_chain, store_directory) = (create_linked_chain(3), create_directory());
+    Archive::open(&create_directory(), &store_directory).archive_blocks(&old_chain, 3);
+    let start_block = old_chain[0].block.to_ref();
+    let restored = FIXTURE.restore(start_block, Epoch(100));
+    let data_directory = create_directory();
+    let objects = mount_directory(&data_directory, &store_directory, &restored.chain);
+    let mut archive = Archive::open_mounted(&data_directory, objects.into());
+    archive.append_blocks(&create_branch(&restored, start_block.id, 2..=5, 2));
+    archive.uploader.check_manifest().unwrap();
+    assert!(archive.uploader.upload_blocks(|| restored.chain.clone()).unwrap());
+    ["manifests", "pages"].iter().for_each(|name| remove_objects(&store_directory, name));
+    let find_error = |chain| {
+        let client = create_client(&store_directory);
+        inspect_objects(client, create_directory().path(), chain, Epoch(0)).err()
+    };
+    assert!(matches!(find_error(&FIXTURE.chain), Some(StorageError::UnprovenEpoch { .. })));
+    assert!(find_error(&restored.chain).is_none());
+}
+
+#[test]
 fn running_archive_fills_a_gap_with_the_packs_of_another_copy_that_link_to_it() {
     let (chain, [data_directory, store_directory, other_store, foreign_store]) =
         (create_linked_chain(9), [(); 4].map(|()| create_directory()));

@@ -71,6 +71,8 @@ pub enum RestorePlanError {
     },
     #[error("{node} has signed another plan with this report; create a new plan from new reports")]
     ReportUsed { node: NodeId },
+    #[error("no release can be undone: none has been activated, or the latest has a final block")]
+    NoReleaseToUndo,
     #[error("the plan has no report")]
     NoReports,
     #[error("next_epoch is {next_epoch}, but {node} has reached epoch {epoch}; create a new plan")]
@@ -151,6 +153,16 @@ impl RestorePlan {
             return Err(RestorePlanError::ClockBehind { lag: block_time.duration_since(now) });
         }
         Ok(plan)
+    }
+
+    /// Leaves out the blocks of the latest release even if this binary is of that release.
+    pub fn undo_release(&mut self, chain: &Chain) -> Result<(), RestorePlanError> {
+        self.undoes_release = true;
+        let selection = self.evaluate(chain)?;
+        if selection.find_release() == selection.chain.release() {
+            return Err(RestorePlanError::NoReleaseToUndo);
+        }
+        Ok(())
     }
 
     /// Clients order restores by `next_epoch`, so it must be a time between `reported_at` and `now` by the

@@ -5,7 +5,7 @@ use std::ops::Range;
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, FinalityProof, Height, RestoreReport};
+use crate::{BlockId, Chain, FinalityProof, Height, RestoreReport};
 
 /// What a node can send to its peers, apart from the blocks that are not final.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
@@ -29,6 +29,8 @@ impl ServedBlocks {
 #[serde(deny_unknown_fields)]
 pub struct BlockRun {
     pub first_height: Height,
+    /// Of the first block.
+    pub parent_id: BlockId,
     pub last: FinalityProof,
 }
 

@@ -446,6 +446,7 @@ fn blocks_above_a_gap_are_kept_if_other_nodes_hold_the_gap() {
     let branch = extend_branch(&fixture, &[], 1..=9);
     let create_run = |first_height, last_height: usize| BlockRun {
         first_height: Height(first_height),
+        parent_id: branch[first_height as usize - 1].header().parent_id,
         last: branch[last_height - 1].clone(),
     };
     let mut reports = create_reports(&fixture);
@@ -492,7 +493,7 @@ fn plan_cannot_resume_unless_every_node_can_obtain_the_start_block() {
 }
 
 #[test]
-fn only_another_binary_undoes_a_release_and_only_one_without_a_final_block() {
+fn release_is_undone_by_another_binary_or_on_request_unless_it_has_a_final_block() {
     let fixture = Fixture::default();
     let release = Release { protocol_version: Release::OWN.protocol_version + 1, ..Release::OWN };
     let change = NodeChange { release: Some(release), ..NodeChange::default() };
@@ -522,7 +523,16 @@ fn only_another_binary_undoes_a_release_and_only_one_without_a_final_block() {
         assert_eq!(select_start(&reports, Release::OWN), (1, None, abandoned_count));
         assert_eq!(select_start(&reports, release), (2, Some(release), 0));
     }
+    let undo_with_own_binary = |reports: &[RestoreReport]| {
+        let chain = Chain::clone(&fixture.chain).with_own_release(release).into();
+        let fixture = Fixture { chain, ..fixture.clone() };
+        let mut plan = create_plan(&fixture, reports);
+        plan.undo_release(&fixture.chain)?;
+        Ok(plan.evaluate(&fixture.chain)?.restore.start_block.height)
+    };
+    assert_eq!(undo_with_own_binary(&reports), Ok(Height(1)));
     reports[3].finalized = Some(upgraded.prove_header(first));
+    assert_eq!(undo_with_own_binary(&reports), Err(RestorePlanError::NoReleaseToUndo));
     assert_eq!(select_start(&reports, Release::OWN), (2, Some(release), 0));
 }
 

@@ -61,7 +61,7 @@ enum Step {
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
         #[command(flatten)]
-        lost: LostArgs,
+        options: PlanArgs,
         /// The plan to write
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -123,15 +123,18 @@ enum Step {
         #[arg(long, value_name = "DIR")]
         dir: PathBuf,
         #[command(flatten)]
-        lost: LostArgs,
+        options: PlanArgs,
     },
 }
 
 #[derive(clap::Args)]
-struct LostArgs {
+struct PlanArgs {
     /// A node that cannot report; the blocks that only it holds are abandoned
     #[arg(long = "lost", value_name = "NODE")]
-    nodes: Vec<NodeId>,
+    lost_nodes: Vec<NodeId>,
+    /// Returns to the previous release, which is the default only for that release's binary
+    #[arg(long)]
+    undo_release: bool,
 }
 
 #[derive(clap::Args)]
@@ -192,9 +195,9 @@ pub fn run(args: Args) -> Result<()> {
         Step::Import { nodes, from, source } => {
             import_blocks(&nodes.load_configs()?.1, &source, from)
         }
-        Step::Plan { genesis, lost, output, reports } => {
+        Step::Plan { genesis, options, output, reports } => {
             let chain = load_chain(&genesis)?;
-            let plan = PlanFile::new(&chain, read_node_files(&reports)?, lost.nodes)?;
+            let plan = PlanFile::new(&chain, read_node_files(&reports)?, options)?;
             print_summary(&chain, &plan)?;
             replace_json(&output, &plan)
         }
@@ -225,20 +228,20 @@ pub fn run(args: Args) -> Result<()> {
             let (chain, configs) = nodes.load_configs()?;
             install_certificate(&configs, &read_certificate(&certificate, &chain)?)
         }
-        Step::Run { dir, lost } => restore_devnet(&dir, lost.nodes),
+        Step::Run { dir, options } => restore_devnet(&dir, options),
     }
 }
 
-fn restore_devnet(directory: &Path, lost_nodes: Vec<NodeId>) -> Result<()> {
+fn restore_devnet(directory: &Path, options: PlanArgs) -> Result<()> {
     let devnet = Devnet::open(directory)?;
     let chain = devnet.chain();
-    for &node in &lost_nodes {
+    for &node in &options.lost_nodes {
         ensure!(devnet.find_node(node).is_some(), "{node} is not a node of this devnet");
     }
-    let nodes = devnet.nodes().iter().filter(|node| !lost_nodes.contains(&node.name));
+    let nodes = devnet.nodes().iter().filter(|node| !options.lost_nodes.contains(&node.name));
     let configs = nodes.map(|node| NodeConfig::load(&node.config_file));
     let configs = configs.collect::<Result<Vec<_>, _>>()?;
-    let mut plan = PlanFile::new(chain, create_reports(&configs)?, lost_nodes)?;
+    let mut plan = PlanFile::new(chain, create_reports(&configs)?, options)?;
     print_summary(chain, &plan)?;
     for name in devnet.list_possible_operators()? {
         // The directory also has the keys of former operators. `sign_plan` counts the approvals.

@@ -14,6 +14,8 @@ use hinterland_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::PlanArgs;
+
 pub const FORMAT_VERSION: u32 = 1;
 
 /// The first and the last height of each range.
@@ -53,7 +55,7 @@ pub struct PlanFile {
 }
 
 impl PlanFile {
-    pub fn new(chain: &Chain, files: Vec<ReportFile>, lost_nodes: Vec<NodeId>) -> Result<Self> {
+    pub fn new(chain: &Chain, files: Vec<ReportFile>, args: PlanArgs) -> Result<Self> {
         for file in &files {
             ProofError::check_field("format_version", file.format_version, FORMAT_VERSION)?;
         }
@@ -63,7 +65,10 @@ impl PlanFile {
             Vec::from_iter(files.iter().map(|file| (file.report.node, file.held_heights.clone())));
         let (reports, directories): (_, Vec<_>) =
             files.into_iter().map(|file| (file.report, file.directory)).unzip();
-        let plan = RestorePlan::new(chain, reports, lost_nodes, Timestamp::now())?;
+        let mut plan = RestorePlan::new(chain, reports, args.lost_nodes, Timestamp::now())?;
+        if args.undo_release {
+            plan.undo_release(chain)?;
+        }
         let selection = plan.evaluate(chain)?;
         selection.check_resumption()?;
         let directories = directories.into_iter().flatten();

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use hinterland_types::{BlockRef, Chain, Epoch, Height, NodeId, RestoreSelection};
+use hinterland_types::{
+    BlockHeader, BlockRef, Chain, Epoch, Height, NodeId, RestoreReport, RestoreSelection,
+};
 use serde::Serialize;
 
 use super::plan_file::PlanFile;
@@ -56,7 +58,7 @@ pub fn print_summary(chain: &Chain, file: &PlanFile) -> Result<()> {
     if let Some((block, release)) = undone_block.zip(selection.chain.release()) {
         eprintln!(
             "The restore undoes release {release}, of which no report proves a final block, and abandons \
-             its certified blocks up to height {}. To keep them, write the plan with that release.",
+             its certified blocks up to height {}. To keep them, write the plan with that release, without --undo-release.",
             block.height
         );
     }
@@ -71,6 +73,12 @@ pub fn print_summary(chain: &Chain, file: &PlanFile) -> Result<()> {
     }
     for (node, block) in &summary.abandoned_blocks {
         eprintln!("warning: {node} knows of abandoned final blocks up to height {}", block.height);
+    }
+    if let Some((node, holder)) = find_useful_import(&file.plan.reports, start_block) {
+        eprintln!(
+            "warning: {node} holds later final blocks, but not the block before them; to keep them, run \
+             `hinterland restore import` for it with the data directory of {holder}, and report it again"
+        );
     }
     if let Some(height) = summary.last_voted_height.filter(|&height| height > start_block.height) {
         eprintln!(
@@ -91,4 +99,22 @@ pub fn print_summary(chain: &Chain, file: &PlanFile) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns a node with final blocks above a gap, and another that has their parent without knowing that it is
+/// final. That parent is `start_block` or its child.
+fn find_useful_import(
+    reports: &[RestoreReport],
+    start_block: BlockRef,
+) -> Option<(NodeId, NodeId)> {
+    reports.iter().find_map(|holder| {
+        let headers = holder.unfinalized_headers.iter();
+        let headers = headers.filter(|h| [h.parent_id, h.compute_id()].contains(&start_block.id));
+        let ids = Vec::from_iter(headers.map(BlockHeader::compute_id));
+        let has_child = |report: &&RestoreReport| {
+            report.node != holder.node
+                && report.served.later_runs.iter().any(|run| ids.contains(&run.parent_id))
+        };
+        Some((reports.iter().find(has_child)?.node, holder.node))
+    })
 }

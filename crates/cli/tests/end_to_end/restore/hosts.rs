@@ -3,6 +3,8 @@
 use std::fs;
 
 use hinterland_node::NodeConfig;
+use hinterland_storage::Store;
+use hinterland_types::Height;
 use serde_json::{Value, json};
 
 use super::support::*;
@@ -285,4 +287,46 @@ fn rekeyed_network_is_restored_onto_other_addresses() {
     start_nodes(&workspace, &list_roles(0));
     wait_until_healthy(&workspace);
     assert_kept(&workspace, "kept");
+}
+
+#[test]
+fn final_blocks_above_one_without_its_finalization_are_kept_whichever_node_has_that_block() {
+    for holder in ["leader-0", "producer-0"] {
+        let workspace = start_minimal_devnet();
+        let height = settle_trade(&workspace, "kept", "10");
+        let gap_height = Height(height.as_u64().unwrap());
+        workspace.read_buyer_balance("leader-0", &(gap_height.0 + 3).into());
+        stop_network(&workspace);
+        let chain_id = workspace.load_config(holder).chain_id;
+        let open_store = |name: &str, directory: &str| {
+            let path = workspace.resolve_path(&format!("{directory}/{name}"));
+            Store::open(&path, chain_id, name.parse().unwrap()).unwrap().0
+        };
+        fs::rename(workspace.resolve_path("net/data"), workspace.resolve_path("backup")).unwrap();
+        let source = open_store("leader-0", "backup").create_reader();
+        let read_block = |height| source.read_finalized(Height(height)).unwrap().unwrap();
+        for name in list_roles(0).split(' ') {
+            let mut store = open_store(name, "net/data");
+            let end = gap_height.0 + if name == "leader-0" { 3 } else { 0 };
+            for height in (1..end).filter(|&height| height != gap_height.0) {
+                store.append_finalized(&read_block(height)).unwrap();
+            }
+            if name == holder {
+                store.append_block(&read_block(gap_height.0).block).unwrap();
+            }
+            store.sync().unwrap();
+        }
+        if holder != "leader-0" {
+            workspace.run_command("restore report --dir net --output reports", 0);
+            let plan = format!("restore plan {GENESIS} --output plan.json reports");
+            let stderr = workspace.run_command(&plan, 0).stderr;
+            assert!(stderr.contains("for it with the data directory of producer-0"), "{stderr}");
+            workspace
+                .run_command("restore import --dir net --from producer-0 net/data/producer-0", 0);
+        }
+        let summary = workspace.restore_network("");
+        assert_eq!(summary["start_block"]["height"], gap_height.0 + 2, "{summary}");
+        start_nodes(&workspace, &list_roles(0));
+        assert_kept(&workspace, "kept");
+    }
 }

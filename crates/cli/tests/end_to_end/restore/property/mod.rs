@@ -27,7 +27,7 @@ fn select_seeds(default_seeds: Range<u64>) -> Range<u64> {
     start.parse().unwrap()..end.parse().unwrap()
 }
 
-/// Returns the summary of a plan, after it has followed the advice of each refusal.
+/// Returns the summary of a plan, after it has followed the advice of each refusal or warning.
 fn create_plan(workspace: &Workspace) -> Value {
     for _ in 0..4 {
         let objects = list_files(&workspace.resolve_path("store"));
@@ -39,7 +39,7 @@ fn create_plan(workspace: &Workspace) -> Value {
         );
         if !output.status.success() {
             let error = String::from_utf8(output.stderr).unwrap();
-            assert!(error.contains("`hinterland restore install` with its certificate"), "{error}");
+            assert!(error.contains("run `hinterland restore install`"), "{error}");
             let certificate =
                 workspace.list_files("net").into_iter().find(|f| f.contains("restore-"));
             workspace
@@ -47,12 +47,12 @@ fn create_plan(workspace: &Workspace) -> Value {
             continue;
         }
         let output = workspace.create_command(PLAN).output().unwrap();
-        if output.status.success() {
+        let (error, advice) =
+            (String::from_utf8(output.stderr).unwrap(), " with the data directory of ");
+        if output.status.success() && !error.contains(advice) {
             return serde_json::from_slice(&output.stdout).unwrap();
         }
-        let error = String::from_utf8(output.stderr).unwrap();
         println!("{error}");
-        let advice = "`hinterland restore import` for each with the data directory of ";
         let holder = error.split_once(advice).expect("a way forward").1.split(',').next().unwrap();
         workspace
             .run_command(&format!("restore import --dir net --from {holder} net/data/{holder}"), 0);
