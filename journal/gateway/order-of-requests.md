@@ -23,7 +23,7 @@ The extra step costs no CPU time that we could measure. Six agents' gateways in 
 
 ## Open
 
-A gateway that starts during a stall ranks its requests by a chain time that is too low, until the next block. By reading, another process's earlier call in that stall can then outrank its replacement. The tracker's [repetition](../bugs/replacement-in-stall-loses-to-earlier-terms.md) does not cover it, because the outbox stores the rank.
+A gateway that starts during a stall ranks its requests by a chain time that is too low, until the next block. By reading, another process's earlier call in that stall can then outrank its replacement. The tracker's [repetition](../bugs/replacement-in-stall-loses-to-earlier-terms.md) does not cover it, because the outbox stores the rank. The validators' median time would, but a gateway may start without their quorum. `eb350c3` has the same gap, and the guide states it.
 
 ## Test
 
