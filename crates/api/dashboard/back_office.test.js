@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -24,6 +24,8 @@ const devnet = new Devnet();
 const processes = [];
 /** @type {Awaited<ReturnType<typeof startGateway>>} */
 let buyer;
+/** @type {typeof buyer} */
+let seller;
 
 /** @param {string} name */
 async function startGateway(name) {
@@ -93,7 +95,7 @@ const waitForText = (page, selector, hasText) => page.locator(selector, { hasTex
 before(async () => {
   devnet.start("--validators 4 --producers 2 --block-interval-ms 200");
   buyer = await startGateway("utility-000");
-  const seller = await startGateway("utility-001");
+  seller = await startGateway("utility-001");
   await submitTrades(buyer, [["cleared", "10"]]);
   await submitTrades(seller, [["cleared", "10"]]);
   execFileSync(binary, ["transaction", "apply", "--dir", devnet.directory, "close-cycle", "monday", "--value-date", DAY], { stdio: "pipe" });
@@ -158,4 +160,56 @@ test("an auditor selects a participant, whose figures disappear when the gateway
   await waitForText(page, "#account dl > div", "Cash balance1,052.625");
   auditor.child.kill("SIGKILL");
   await waitForText(page, "#account", /^The gateway does not answer\.$/);
+});
+
+test("a search denies no trade that exists, and every open item is reachable", async (context) => {
+  await submitTrades(seller, [["retracted", "1"]]);
+  const identity = "buyer=utility-000&seller=utility-001&trade_id=retracted";
+  assert.ok((await fetch(`${seller.url}/v1/trades?${identity}`, { method: "DELETE", headers: { Authorization: `Bearer ${seller.token}` } })).ok);
+  await submitTrades(seller, [["refused", "1"]]);
+  await submitTrades(buyer, [["refused", "2"], [" padded ", "3"], ...Array.from({ length: 110 }, (_, index) => /** @type {[string, string]} */ ([`open-${index}`, "1"]))]);
+
+  const page = await openPage(context, buyer.url, 1280);
+  await submitField(page, "Token", buyer.readOnlyToken);
+  await waitForText(page, "#account", "are in EUR");
+  await page.getByRole("button", { name: "Show more" }).click();
+  await page.locator("#open-items tbody tr").nth(110).waitFor();
+  for (const [tradeId, expected] of [["refused", "mismatchrefused"], [" padded ", "3.0037.50"], [" waiting ", "Awaits utility-001"], ["retracted", "enter that party too"]]) {
+    await submitField(page, "Trade id", `${tradeId}`);
+    await waitForText(page, "#search-output", `${expected}`);
+  }
+  await submitField(page, "Other party", "utility-001");
+  await waitForText(page, "#search-output", "withdrawnretracted");
+  await waitForText(page, "#search-output-age", /Read for utility-000 \d+ s ago/);
+});
+
+test("a receipt that has changed is checked again", async (context) => {
+  const page = await openPage(context, buyer.url, 1440);
+  await submitField(page, "Token", buyer.readOnlyToken);
+  const receipt = await (await fetch(`${buyer.url}/v1/submissions/1/receipt`, { headers: { Authorization: `Bearer ${buyer.token}` } })).text();
+  const path = join(devnet.parentDirectory, "receipt.json");
+  for (const [text, expected] of [[`\ufeff${receipt}`, "does not show a later cancellation"], [receipt.replace('"10.00"', '"11.00"'), "has been altered"]]) {
+    writeFileSync(path, `${text}`);
+    await page.getByLabel("Receipt file").setInputFiles(path);
+    await waitForText(page, "#receipt-output", `${expected}`);
+    assert.equal(await page.getByLabel("Receipt file").inputValue(), "");
+  }
+});
+
+test("a slow read, a proxy's error, a suspension and a stalled chain are named", async (context) => {
+  const page = await openPage(context, buyer.url, 1440);
+  await submitField(page, "Token", buyer.readOnlyToken);
+  await submitField(page, "Trade id", "waiting");
+  await waitForText(page, "#search-output", "Awaits utility-001");
+  await page.route("**/v1/obligations*", (route) => route.fulfill({ status: 502, body: "<html>Bad Gateway</html>" }));
+  await waitForText(page, "#obligations", "A proxy has answered with status 502");
+  await page.route("**/v1/open-items*", () => {});
+  await waitForText(page, "#open-items-age", /Read for utility-000 \d\d s ago/);
+  await waitForText(page, "#open-items", "The gateway does not answer");
+  await waitForText(page, "#search-output-age.bad", "It may be outdated");
+
+  execFileSync(binary, ["transaction", "apply", "--dir", devnet.directory, "suspend", "utility-000"], { stdio: "pipe" });
+  await waitForText(page, "#account", "is suspended");
+  devnet.signalNodes("SIGKILL", "validator-0", "validator-1");
+  await waitForText(page, "#problems", "The network has stopped or is unreachable");
 });

@@ -2,6 +2,7 @@
 
 const TOKEN_KEY = "token";
 const REQUEST_TIMEOUT_MS = 15_000;
+const DOWNLOAD_TIMEOUT_MS = 300_000;
 
 export class Unauthenticated extends Error {}
 
@@ -15,22 +16,26 @@ export const storeToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
  * @param {Record<string, string>} parameters
  * @param {RequestInit} [options]
  */
-export async function sendRequest(path, parameters, options) {
+async function sendRequest(path, parameters, options) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
   const response = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`, { headers, cache: "no-store", ...options }).catch(() => {
     throw new Error("The gateway does not answer.");
   });
   if (response.status === 401) throw new Unauthenticated("The gateway does not accept this token.");
-  if (!response.ok) throw new Error((await response.json()).message);
+  if (!response.ok) {
+    const body = await response.json().catch(() => undefined);
+    throw new Error(body?.message ?? `A proxy has answered with status ${response.status} in place of the gateway.`);
+  }
   return response;
 }
 
 /**
  * @param {string} path
  * @param {Record<string, string>} [parameters]
+ * @param {RequestInit} [options]
  */
-export async function fetchJson(path, parameters = {}) {
-  return (await sendRequest(path, parameters, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })).json();
+export async function fetchJson(path, parameters = {}, options = {}) {
+  return (await sendRequest(path, parameters, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })).json();
 }
 
 /**
@@ -39,7 +44,7 @@ export async function fetchJson(path, parameters = {}) {
  * @param {string} fileName
  */
 export async function downloadFile(path, parameters, fileName) {
-  const href = URL.createObjectURL(await (await sendRequest(path, parameters)).blob());
+  const href = URL.createObjectURL(await (await sendRequest(path, parameters, { signal: AbortSignal.timeout(DOWNLOAD_TIMEOUT_MS) })).blob());
   Object.assign(document.createElement("a"), { href, download: fileName.replace(/[^\w.-]/g, "_") }).click();
   URL.revokeObjectURL(href);
 }

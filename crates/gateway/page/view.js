@@ -9,8 +9,8 @@
  * @typedef {string | HTMLElement} Content
  */
 
-const MAX_TABLE_ROWS = 100;
-const TRADE_HEADERS = ["Trade id", "Buyer", "Seller", "Zone", "Delivery, UTC", "MWh", "Price"];
+export const MAX_TABLE_ROWS = 100;
+const TRADE_HEADERS = ["Trade id", "Buyer", "Seller", "Zone", "Delivery, UTC", "MWh", "Price", "Amount"];
 
 /**
  * @param {string} tag
@@ -36,6 +36,16 @@ export const createNote = (text, className) => createElement("p", [text], classN
 const formatAmount = (amount) => amount.replace(/\d(?=(\d{3})+\.)/g, "$&,").replace(/(\.\d\d\d*?)0+$/, "$1");
 
 /**
+ * Multiplies a quantity with three decimals by a price with two, exactly.
+ * @param {Trade} trade
+ */
+function computeAmount({ quantity_mwh, price_per_mwh }) {
+  const units = BigInt(quantity_mwh.replace(".", "")) * BigInt(price_per_mwh.replace(".", ""));
+  const digits = `${units < 0n ? -units : units}`.padStart(6, "0");
+  return `${units < 0n ? "-" : ""}${digits.slice(0, -5)}.${digits.slice(-5)}`;
+}
+
+/**
  * @param {string[]} headers
  * @param {Content[][]} rows
  * @param {number} [totalCount]
@@ -53,19 +63,24 @@ function createTable(headers, rows, totalCount = rows.length) {
 }
 
 /** @param {Trade} trade */
-function listTradeCells({ trade_id, buyer, seller, zone, delivery_start, duration_min, quantity_mwh, price_per_mwh }) {
+function listTradeCells(trade) {
+  const { trade_id, buyer, seller, zone, delivery_start, duration_min, quantity_mwh, price_per_mwh } = trade;
   const delivery = `${delivery_start.slice(0, 16).replace("T", " ")}, ${duration_min} min`;
-  return [trade_id, buyer, seller, zone, delivery, quantity_mwh, price_per_mwh];
+  return [trade_id, buyer, seller, zone, delivery, quantity_mwh, price_per_mwh, formatAmount(computeAmount(trade))];
 }
 
-/** @param {{height: number, cash_balance: string, headroom: string, credit_limit: string, collateral: string, exposure: string}} account */
-export function renderAccount({ height, cash_balance, headroom, credit_limit, collateral, exposure }) {
+/**
+ * @param {{height: number, currency: string, cash_balance: string, headroom: string, credit_limit: string, collateral: string, exposure: string}} account
+ * @param {boolean} isSuspended
+ */
+export function renderAccount({ height, currency, cash_balance, headroom, credit_limit, collateral, exposure }, isSuspended) {
   const figures = { "Cash balance": cash_balance, Headroom: headroom, "Credit limit": credit_limit, Collateral: collateral, Exposure: exposure };
   const items = Object.entries(figures).map(([name, amount]) => {
     const className = name === "Headroom" && amount.startsWith("-") ? "bad" : "";
     return createElement("div", [createElement("dt", [name]), createElement("dd", [formatAmount(amount)], className)]);
   });
-  return [createElement("dl", items), createNote(`Proven at block ${height}.`)];
+  const notices = isSuspended ? [createNote("This participant is suspended, and cannot trade whatever its headroom.", "bad")] : [];
+  return [...notices, createElement("dl", items), createNote(`Proven at block ${height}. All amounts and prices are in ${currency}.`)];
 }
 
 /** @param {OpenItem} item */
@@ -80,12 +95,13 @@ function describeItem({ submitter, trade, refused_trade, differing_fields, actio
  * Lists the mismatches first, and then the items that await `participant`.
  * @param {OpenItem[]} items
  * @param {string} participant
+ * @param {number} maxRowCount
  */
-export function renderOpenItems(items, participant) {
+export function renderOpenItems(items, participant, maxRowCount) {
   if (items.length === 0) return [createNote("Nothing is pending.")];
   const getRank = (/** @type {OpenItem} */ item) => (item.differing_fields.length > 0 ? 0 : item.action_required_by.includes(participant) ? 1 : 2);
   const [mismatches, own, others] = [0, 1, 2].map((rank) => items.filter((item) => getRank(item) === rank).length);
-  const shown = items.toSorted((first, second) => getRank(first) - getRank(second)).slice(0, MAX_TABLE_ROWS);
+  const shown = items.toSorted((first, second) => getRank(first) - getRank(second)).slice(0, maxRowCount);
   const rows = shown.map((item) => [describeItem(item), ...listTradeCells(item.trade)]);
   const summary = `Mismatches: ${mismatches}. Awaiting ${participant}: ${own}. Awaiting the other party: ${others}.`;
   return [createNote(summary), ...createTable(["State", ...TRADE_HEADERS], rows, items.length)];
@@ -116,9 +132,16 @@ export function renderResults(results, downloadReceipt) {
   return createTable(["Result", ...TRADE_HEADERS, "Block", "Receipt"], rows);
 }
 
+/**
+ * @param {string} header
+ * @param {{status: string, trade: Trade}[]} entries
+ */
+export const renderStatuses = (header, entries) => createTable([header, ...TRADE_HEADERS], entries.map(({ status, trade }) => [status, ...listTradeCells(trade)]));
+
 /** @param {{is_valid: boolean, reason: string | null, result: string, height: number, trade: Trade | null}} verdict */
 export function renderVerdict({ is_valid, reason, result, height, trade }) {
-  if (!is_valid) return [createNote(`Invalid: ${reason}`, "bad")];
+  if (!is_valid) return [createNote("Invalid. This file is no receipt, has been altered, or is not of this chain.", "bad"), createNote(`The check reports: ${reason}`)];
   const note = createNote(`Valid. It proves the result ${result} in block ${height}.`, ["settled", "applied"].includes(result) ? "good" : undefined);
-  return trade ? [note, ...createTable(TRADE_HEADERS, [listTradeCells(trade)])] : [note];
+  const hints = result === "settled" ? [createNote("A receipt does not show a later cancellation. Find the trade to see whether it stands.")] : [];
+  return trade ? [note, ...hints, ...createTable(TRADE_HEADERS, [listTradeCells(trade)])] : [note];
 }

@@ -50,7 +50,7 @@ fn parse_canonical<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
     json: &serde_json::Value,
 ) -> Result<T> {
-    let receipt: T = serde_json::from_slice(bytes).context("it is not a receipt")?;
+    let receipt: T = parse_json_file(bytes).context("it is not a receipt")?;
     ensure!(*json == serde_json::to_value(&receipt)?, "a value is not in its canonical form");
     Ok(receipt)
 }

@@ -105,6 +105,12 @@ impl ChainReader {
         Height(self.get_verified_height().0 + slot.saturating_sub(last_slot))
     }
 
+    /// Returns the least age of the latest verified block, whatever the system clock says.
+    pub fn get_block_age(&self) -> Duration {
+        let block_time = Duration::from_millis(self.0.latest_block_time_ms.load(Ordering::Relaxed));
+        self.read_clock().lower_bound.saturating_sub(block_time)
+    }
+
     /// Returns the `min_height` of a read of current state.
     pub(crate) async fn select_min_height(&self) -> Result<Height, ReadError> {
         if self.has_min_height() {

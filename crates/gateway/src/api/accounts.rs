@@ -1,10 +1,13 @@
 //! Verified reads of a participant's state, and the gateway's own status.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use hinterland_client::Verified;
 use hinterland_types::{
-    Account, Amount, ChainId, Headroom, Height, Name, ObligationReport, OpenItem, Position,
+    Account, Amount, ChainId, Currency, Headroom, Height, Name, ObligationReport, OpenItem,
+    Position,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -14,6 +17,8 @@ use super::error::ApiResult;
 use super::extract::{Query, ReadPermit};
 use crate::mirror::MirrorStatus;
 use crate::outbox::{Outbox, OutboxCounts};
+
+const STALL_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -29,6 +34,8 @@ pub struct GatewayStatus {
     chain_id: ChainId,
     /// The highest block whose finality the gateway has verified.
     verified_height: Height,
+    /// Whether the next block is over 10 s late, so that reads may lack later blocks.
+    is_stalled: bool,
     /// Null for an auditor or an operator.
     outbox: Option<OutboxCounts>,
     mirror: MirrorStatus,
@@ -46,6 +53,7 @@ pub struct AccountResponse {
 #[derive(Serialize, ToSchema)]
 pub struct HeadroomResponse {
     height: Height,
+    currency: Currency,
     #[serde(flatten)]
     headroom: Headroom,
 }
@@ -79,6 +87,8 @@ pub async fn get_status(State(state): SharedState) -> Json<GatewayStatus> {
         member: state.name,
         chain_id: state.reader.chain().id(),
         verified_height: state.reader.get_verified_height(),
+        is_stalled: state.reader.get_block_age()
+            > STALL_DELAY + state.reader.chain().parameters().block_interval(),
         outbox: state.outbox.as_ref().map(Outbox::get_counts),
         mirror: state.mirror.get_status(),
     })
@@ -114,8 +124,11 @@ pub async fn get_headroom(
     Query(parameters): Query<ParticipantParameters>,
 ) -> ApiResult<Json<HeadroomResponse>> {
     let participant = state.select_participant(parameters.participant)?;
-    let Verified { height, value: headroom } = state.reader.get_headroom(participant).await?;
-    Ok(Json(HeadroomResponse { height, headroom }))
+    let (Verified { height, value: headroom }, terms) = tokio::try_join!(
+        state.reader.get_headroom(participant),
+        state.reader.get_clearing_terms(participant)
+    )?;
+    Ok(Json(HeadroomResponse { height, currency: terms.value.currency, headroom }))
 }
 
 /// Lists the proven obligations from settlement cycles.

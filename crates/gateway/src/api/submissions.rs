@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use hinterland_types::Receipt;
+use hinterland_types::{Receipt, TradeId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -24,6 +24,8 @@ pub struct ListParameters {
     after_id: Option<u64>,
     /// `settled` also selects the submissions that are `cancelled`, which is no filter of its own.
     status: Option<Status>,
+    /// Selects the submissions with this id that have not settled, whatever their parties.
+    unsettled_trade_id: Option<TradeId>,
     /// By default 1,000, and at most 10,000.
     limit: Option<u32>,
 }
@@ -51,7 +53,7 @@ pub struct WaitParameters {
 pub async fn list_submissions(
     State(state): SharedState,
     _: ReadPermit,
-    Query(ListParameters { after_id, status, limit }): Query<ListParameters>,
+    Query(ListParameters { after_id, status, unsettled_trade_id, limit }): Query<ListParameters>,
 ) -> ApiResult<Json<SubmissionList>> {
     let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
     if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
@@ -64,7 +66,9 @@ pub async fn list_submissions(
     }
     let outbox = state.get_outbox()?;
     let start_height = state.reader.compute_max_height();
-    let read = outbox.read_store(move |s| s.list_submissions(after_id.unwrap_or(0), status, limit));
+    let read = outbox.read_store(move |s| {
+        s.list_submissions(after_id.unwrap_or(0), status, unsettled_trade_id.as_ref(), limit)
+    });
     let mut submissions = read.await?;
     mark_cancelled_submissions(&state, start_height, &mut submissions).await?;
     Ok(Json(SubmissionList { submissions }))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use hinterland_api_types::FeedCursor;
 use hinterland_types::{
-    Chain, DateTime, Height, Intent, Name, ProvenResults, Receipt, Slot, Timestamp, Trade,
+    Chain, DateTime, Height, Intent, Name, ProvenResults, Receipt, Slot, Timestamp, Trade, TradeId,
     TradeIdentity, encode,
 };
 use rusqlite::types::FromSqlError;
@@ -234,6 +234,7 @@ impl Store {
         &self,
         after_id: SubmissionId,
         status: Option<Status>,
+        unsettled_trade_id: Option<&TradeId>,
         max_count: u32,
     ) -> Result<Vec<Submission>> {
         let condition = match status {
@@ -242,11 +243,21 @@ impl Store {
             // SQLite uses a partial index only for a query that repeats its condition.
             Some(status) => format!("AND status <> 'settled' AND status = '{status}'"),
         };
-        let query = format!("{SELECT} WHERE id > ? {condition} ORDER BY id LIMIT ?");
+        // The encoding of a trade starts with that of its id.
+        let (source, id_condition) = match unsettled_trade_id {
+            None => ("", ""),
+            Some(_) => (
+                "INDEXED BY unsettled_submissions",
+                "AND status <> 'settled' AND substr(trade, 1, length(?2)) = ?2",
+            ),
+        };
+        let query = format!(
+            "{SELECT} {source} WHERE id > ?1 {condition} {id_condition} ORDER BY id LIMIT ?3"
+        );
         let mut statement = self.0.prepare_cached(&query)?;
         let after_id = i64::try_from(after_id).unwrap_or(i64::MAX);
         Ok(statement
-            .query_map((after_id, max_count), read_submission)?
+            .query_map((after_id, unsettled_trade_id.map(encode), max_count), read_submission)?
             .collect::<Result<_, _>>()?)
     }
 
