@@ -1,10 +1,12 @@
 //! Execution of one block on its parent's state, shared by building, replaying and applying.
 
+use std::collections::BTreeMap;
+use std::iter;
 use std::sync::Arc;
 
 use hinterland_types::{
     Batch, Block, BlockHeader, BlockResults, Chain, IdentityDigest, IndexEntry, Intent, ResultTree,
-    RulesVersion, compute_payload_root, iter_transactions,
+    RulesVersion, Slot, compute_payload_root, iter_transactions,
 };
 
 use crate::administration::BookingContext;
@@ -62,8 +64,27 @@ pub(crate) struct Execution {
     identities: IdentityTable<IdentityDigest>,
 }
 
+/// Returns the versions that a child of `parent` in `slot` may have, the most likely one first.
+fn list_child_versions(
+    chain: &Chain,
+    parent: &State,
+    slot: Slot,
+) -> Result<Vec<RulesVersion>, InvalidBlock> {
+    if let Some(release_rules) = find_release_rules(chain, parent)? {
+        return Ok(vec![release_rules]);
+    }
+    let mut versions =
+        Vec::from_iter(iter::successors(Some(parent.rules.version), |v| v.get_next()));
+    // A common restart raises the version, and the earlier ones do not bound the work after an outage.
+    if chain.is_outage(parent.fixed_state.slot, slot) {
+        versions.rotate_right(1);
+    }
+    Ok(versions)
+}
+
 /// Executes `block` under the rules of its epoch's release. Before the first release, it tries the parent's
-/// version and each later one, until one reproduces the header, whose `state_root` commits to it.
+/// version and each later one, until one reproduces the header, whose `state_root` commits to it. If none
+/// does, the error is that of the latest version.
 pub(crate) fn reproduce_block(
     chain: &Chain,
     parent: &State,
@@ -72,9 +93,8 @@ pub(crate) fn reproduce_block(
     source: &OutcomeSource,
     min_parallel_size: usize,
 ) -> Result<Execution, InvalidBlock> {
-    let release_rules = find_release_rules(chain, parent)?;
-    let mut rules_version = release_rules.unwrap_or(parent.rules.version);
-    loop {
+    let mut errors = BTreeMap::new();
+    for rules_version in list_child_versions(chain, parent, template.slot)? {
         let result = execute_block(
             chain,
             parent,
@@ -85,11 +105,12 @@ pub(crate) fn reproduce_block(
             min_parallel_size,
         )
         .and_then(|execution| check_header(block.header(), &execution.header).map(|()| execution));
-        match rules_version.get_next().filter(|_| release_rules.is_none()) {
-            Some(next_version) if result.is_err() => rules_version = next_version,
-            _ => return result,
-        }
+        match result {
+            Ok(execution) => return Ok(execution),
+            Err(error) => errors.insert(rules_version, error),
+        };
     }
+    Err(errors.pop_last().expect("a child has at least one possible version").1)
 }
 
 /// Executes `batches`, which a `PayloadValidator` has admitted, and derives the block's header.
@@ -123,7 +144,8 @@ pub(crate) fn execute_block(
     let trade_batches = batches.iter().filter(|batch| batch.transaction().is_none());
     let trade_batches = trade_batches.map(|batch| ResolvedBatch::new(chain, parent, batch));
     let trade_batches = trade_batches.collect::<Result<Vec<_>, _>>()?;
-    let mut transition = Transition::begin(chain, parent, template.slot, rules, batches);
+    let mut transition =
+        Transition::begin(chain, parent, template.slot, rules, batches, min_parallel_size);
     let expired = &transition.entries.added;
     let booked_count: usize =
         iter_transactions(batches).map(|t| t.action.get_booked_trades().len()).sum();
@@ -136,10 +158,11 @@ pub(crate) fn execute_block(
     };
     let groups = iter_groups(&trade_batches)
         .map(|segments| RequestGroup::new(parent, history, &mut identities, segments));
-    let parallelism = Parallelism::for_block(confirmation_count, min_parallel_size);
+    let parallelism = Parallelism::for_work(confirmation_count, min_parallel_size);
     parallelism.run_pipeline(groups, |group| {
         transition.prepare_group(&group);
         group.visit_requests(|_, request| {
+            transition.remove_cancelled_confirmation(request.identity_index);
             let outcome = given_outcomes.next().copied();
             let outcome = outcome.unwrap_or_else(|| decide_outcome(&mut transition, request));
             transition.apply_outcome(request, outcome);

@@ -66,5 +66,5 @@ pub(crate) fn extend_accumulators(
         (delivery_start.0.into(), Accumulator { delivery_start, head })
     }));
     let updated = old.update(hasher, &changes, &|_, new| Some(*new));
-    updated.remove_expired(hasher, oldest_result.0.into())
+    updated.remove_expired(hasher, oldest_result.0.into(), usize::MAX)
 }

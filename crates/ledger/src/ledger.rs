@@ -16,6 +16,9 @@ use crate::state::State;
 use crate::validation::{PayloadValidator, check_write_set, find_release_rules};
 use crate::{ExecutionError, InvalidBlock, LedgerView};
 
+/// The verification of a transaction takes as long as this many confirmations.
+const WORK_PER_TRANSACTION: usize = 32;
+
 /// What a producer decides about a block before it is executed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BlockTemplate {
@@ -72,7 +75,7 @@ impl Ledger {
         self.build_version = rules_version;
     }
 
-    /// Sets the `confirmation_count` from which a block executes on several threads.
+    /// Sets the `confirmation_count` from which a block, or equal work on the state, uses several threads.
     pub fn set_min_parallel_size(&mut self, confirmation_count: usize) {
         self.min_parallel_size = confirmation_count;
     }
@@ -311,10 +314,12 @@ impl Ledger {
     /// Verifies those of `batches` that were not verified on their arrival.
     fn verify_batches(&self, parent: &State, batches: &[Arc<Batch>]) -> Result<(), BatchError> {
         let (chain, directory) = (&*self.finalized.chain, &*parent.directory);
-        let confirmation_count = batches.iter().map(|batch| batch.trade_count()).sum();
-        let parallelism = Parallelism::for_block(confirmation_count, self.min_parallel_size);
+        let confirmation_count: usize = batches.iter().map(|batch| batch.trade_count()).sum();
         let batches = batches.iter().map(Arc::as_ref);
         let unverified = Vec::from_iter(batches.filter(|b| !b.is_verified(chain, directory)));
+        let transaction_count = unverified.iter().filter(|b| b.transaction().is_some()).count();
+        let work = confirmation_count + WORK_PER_TRANSACTION * transaction_count;
+        let parallelism = Parallelism::for_work(work, self.min_parallel_size);
         // Larger groups of signatures are cheaper to verify.
         let group_length = unverified.len().div_ceil(parallelism.count_threads()).max(1);
         let verify_group = |group: &[&Batch]| Batch::verify_all(chain, directory, group.to_vec());

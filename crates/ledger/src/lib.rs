@@ -29,6 +29,7 @@ mod positions;
 mod quota;
 mod records;
 mod request;
+mod rotations;
 mod rules;
 mod settlements;
 mod snapshot;

@@ -1,5 +1,5 @@
-//! Records of what the first block of rules version 3 finds outstanding. A later transaction removes
-//! each. Their keys are not hashes, so those of one kind are adjacent.
+//! Records whose keys are not hashes, so that those of one kind are adjacent. The first block of rules
+//! version 3 marks what it finds outstanding, and a later transaction removes each such marker.
 
 use hinterland_types::{Amount, Chain, Height, ResultLocation, Rules};
 
@@ -14,6 +14,10 @@ pub(crate) enum MarkerKind {
     UnrevealedPayment,
     /// A participant of the genesis file whose credit limit has never been set.
     UnsetCreditLimit,
+    /// The latest rotation of a participant's key. See [`crate::rotations`].
+    KeyRotation,
+    /// Where the removal of cancelled confirmations continues.
+    CancellationCursor,
 }
 
 impl MarkerKind {

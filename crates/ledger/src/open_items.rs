@@ -16,16 +16,19 @@ impl LedgerView {
         let mut open_items = Vec::new();
         let mut examined_count = 0;
         let mut next_cursor = None;
-        for (cursor, pending_count, confirmations) in
-            self.state.pending.iter_party_groups(participant, cursor)
-        {
+        for group in self.state.pending.iter_groups(cursor) {
+            let confirmations = if self.state.is_cancelled(group.origin()) {
+                Vec::new()
+            } else {
+                group.list_party_confirmations(participant)
+            };
             // A group has at most as many confirmations as a page, so the first one fits.
             let is_full = open_items.len() + confirmations.len() > MAX_OPEN_ITEMS_PER_PAGE;
             if is_full || examined_count >= MAX_EXAMINED_PER_PAGE {
-                next_cursor = Some(cursor);
+                next_cursor = Some(group.origin().to_cursor());
                 break;
             }
-            examined_count += pending_count;
+            examined_count += group.count_pending();
             open_items.extend(confirmations.into_iter().map(|found| self.create_open_item(found)));
         }
         OpenItemsResponse { height: self.block.height, open_items, next_cursor }

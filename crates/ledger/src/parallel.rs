@@ -25,8 +25,9 @@ pub(crate) enum Parallelism {
 }
 
 impl Parallelism {
-    pub fn for_block(confirmation_count: usize, min_parallel_size: usize) -> Self {
-        if confirmation_count >= min_parallel_size { Self::Threads } else { Self::Sequential }
+    /// Both arguments have the same unit. For a block, that is the time of one confirmation, about 1 µs.
+    pub fn for_work(work: usize, min_parallel_size: usize) -> Self {
+        if work >= min_parallel_size { Self::Threads } else { Self::Sequential }
     }
 
     fn find_pool(self) -> Option<&'static ThreadPool> {

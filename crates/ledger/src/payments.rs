@@ -225,7 +225,7 @@ impl<'a> PaymentDraft<'a> {
     }
 
     pub fn commit(&self) -> Payments {
-        Payments { trie: self.trie.commit(0), aliases: self.aliases.commit(0) }
+        Payments { trie: self.trie.commit(), aliases: self.aliases.commit() }
     }
 }
 

@@ -12,8 +12,9 @@ use smallvec::SmallVec;
 
 use crate::trie::{Entry, Trie};
 
-/// A block merges an account's recent changes into its trie once there are this many.
-const MERGE_CHANGE_COUNT: usize = 256;
+/// The recent changes of an account are due for a merge into its trie once there are this many.
+pub(crate) const MERGE_CHANGE_COUNT: usize = 256;
+const MAX_SHARES_PER_CHANGE: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct Positions {
@@ -45,6 +46,20 @@ impl Positions {
     /// Returns the earliest delivery in the trie and in the recent changes.
     pub fn get_min_expiry(&self) -> u64 {
         self.trie.min_expiry().min(self.min_recent_expiry)
+    }
+
+    pub fn change_count(&self) -> usize {
+        self.change_count
+    }
+
+    /// Returns the number of positions in the trie whose delivery is before `cutoff`.
+    pub fn count_expired(&self, cutoff: QuarterHour) -> usize {
+        self.trie.count_below(u128::from(cutoff.0) << u16::BITS)
+    }
+
+    /// Returns an upper bound on the length of [`Self::iter_summands`].
+    pub fn count_summands(&self) -> usize {
+        self.trie.entry_count() + MAX_SHARES_PER_CHANGE * self.change_count
     }
 
     /// See [`crate::member_table::MemberEntry::prefetch`].
@@ -86,17 +101,18 @@ impl Positions {
         self.merge_changes(&mut LeafHasher::default(), &[]).list_entries()
     }
 
-    /// Applies the `changes` of one block, and drops the positions of deliveries before `cutoff`.
-    pub fn update(&mut self, hasher: &mut LeafHasher, changes: &[PositionChange], cutoff: u64) {
+    /// Applies the `changes` of one block. A merge also drops the positions of deliveries before `cutoff`.
+    pub fn update(
+        &mut self,
+        hasher: &mut LeafHasher,
+        changes: &[PositionChange],
+        cutoff: QuarterHour,
+        is_merge_planned: bool,
+    ) {
         // A cancellation or a booked trade can have a delivery that has left the state.
-        let has_old_change =
-            || changes.iter().any(|change| u64::from(change.delivery_start.0) < cutoff);
-        if self.change_count + changes.len() >= MERGE_CHANGE_COUNT
-            || self.get_min_expiry() < cutoff
-            || has_old_change()
-        {
-            *self =
-                Self::from_trie(self.merge_changes(hasher, changes).remove_expired(hasher, cutoff));
+        if is_merge_planned || changes.iter().any(|change| change.delivery_start < cutoff) {
+            let merged = self.merge_changes(hasher, changes);
+            *self = Self::from_trie(merged.remove_expired(hasher, cutoff.0.into(), usize::MAX));
         } else {
             self.append_changes(changes);
         }

@@ -93,6 +93,14 @@ impl PartySettlements {
         &self.sides[start..end]
     }
 
+    pub fn count_all_changes(&self) -> usize {
+        self.sides.len()
+    }
+
+    pub fn count_changes(&self, participant_index: usize) -> usize {
+        self.get_sides(participant_index).len()
+    }
+
     pub fn has_party(&self, participant_index: usize) -> bool {
         !self.get_sides(participant_index).is_empty()
     }

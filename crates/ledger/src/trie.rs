@@ -248,18 +248,36 @@ impl<E: Entry> Trie<E> {
         matches
     }
 
-    /// Returns the trie without the entries whose expiry is less than `cutoff`.
-    pub fn remove_expired(&self, hasher: &mut LeafHasher, cutoff: u64) -> Self {
-        let Some(node) = self.0.as_ref().filter(|node| node.min_expiry < cutoff) else {
+    /// Returns the number of entries whose key is less than `key`.
+    pub fn count_below(&self, key: u128) -> usize {
+        let Some(node) = self.0.as_ref().filter(|node| node.first_key < key) else { return 0 };
+        match &node.content {
+            _ if node.last_key < key => node.entry_count,
+            Content::Bucket(entries) => entries.partition_point(|entry| entry.get_key() < key),
+            Content::Branch(children) => children.iter().map(|child| child.count_below(key)).sum(),
+        }
+    }
+
+    /// Returns the trie without the first `limit` entries in key order whose expiry is less than `cutoff`.
+    pub fn remove_expired(&self, hasher: &mut LeafHasher, cutoff: u64, limit: usize) -> Self {
+        let Some(node) = self.0.as_ref().filter(|node| node.min_expiry < cutoff && limit > 0)
+        else {
             return self.clone();
         };
         match &node.content {
             Content::Bucket(entries) => {
-                let retained = entries.iter().filter(|entry| entry.get_expiry() >= cutoff);
+                let mut removed_count = 0;
+                let retained = entries.iter().filter(|entry| {
+                    let is_removed = removed_count < limit && entry.get_expiry() < cutoff;
+                    removed_count += usize::from(is_removed);
+                    !is_removed
+                });
                 Self::from_sorted(hasher, retained.cloned().collect())
             }
-            Content::Branch(children) => {
-                let [left, right] = children.each_ref().map(|c| c.remove_expired(hasher, cutoff));
+            Content::Branch([old_left, right]) => {
+                let left = old_left.remove_expired(hasher, cutoff, limit);
+                let limit = limit - (old_left.entry_count() - left.entry_count());
+                let right = right.remove_expired(hasher, cutoff, limit);
                 Self::join(hasher, left, right)
             }
         }

@@ -56,11 +56,15 @@ impl<'a, E: Entry> TrieDraft<'a, E> {
         }
     }
 
-    /// Returns the trie after the changes, without the parent's entries that expire before `cutoff`.
-    pub fn commit(&self, cutoff: u64) -> Trie<E> {
+    pub fn commit(&self) -> Trie<E> {
+        self.commit_with_expiry(0, 0)
+    }
+
+    /// Returns the trie after the changes, without the parent's first `limit` entries that expire before `cutoff`.
+    pub fn commit_with_expiry(&self, cutoff: u64, limit: usize) -> Trie<E> {
         let hasher = &mut LeafHasher::default();
         let changes = Vec::from_iter(self.changes.iter().map(|(&key, change)| (key, change)));
-        let retained = self.parent.remove_expired(hasher, cutoff);
+        let retained = self.parent.remove_expired(hasher, cutoff, limit);
         retained.update(hasher, &changes, &|_, &change| change.clone())
     }
 }

@@ -121,7 +121,8 @@ impl LedgerView {
     }
 
     pub fn find_pending(&self, identity: IdentityDigest) -> Option<Confirmation> {
-        self.state.pending.find_confirmation(identity)
+        let (origin, confirmation) = self.state.pending.find_confirmation(identity)?;
+        (!self.state.is_cancelled(origin)).then_some(confirmation)
     }
 
     /// A final result past its retention is reported only if the local index holds it and cannot

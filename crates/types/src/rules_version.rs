@@ -72,6 +72,7 @@ impl RulesVersion {
             has_clearing: from_v4,
             has_pending_changes: from_v4,
             has_payment_extensions: from_v5,
+            bounds_maintenance: from_v5,
             min_quota_pool_units: match self {
                 Self::V1 => None,
                 Self::V2 => Some(750_000),
@@ -132,6 +133,9 @@ pub struct Rules {
     /// A payment row can have further references and a booking date. A reference that looks like that
     /// of an equal payment is a duplicate, unless its row allows it.
     pub has_payment_extensions: bool,
+    /// Each block merges and drops a limited amount of positions, and removes a limited number of
+    /// cancelled confirmations, expired records and expired batch ids.
+    pub bounds_maintenance: bool,
     /// The least size of the common pool of pending confirmations. `None` leaves `pending_quota` as
     /// the only limit.
     pub min_quota_pool_units: Option<u64>,

@@ -149,6 +149,7 @@ impl Transition<'_> {
         let known_count = context.identities.items().len();
         let identity_index = context.identities.intern_identities(&[identity])[0] as usize;
         self.add_identities(&context.identities.items()[known_count..]);
+        self.remove_cancelled_confirmation(identity_index);
         let has_result = match context.source {
             OutcomeSource::Rules(history) => {
                 let inherited = history.find_entries(&[identity]).pop().map(|(_, entry)| entry);

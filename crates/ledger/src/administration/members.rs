@@ -37,16 +37,30 @@ impl Transition<'_> {
 
     pub(super) fn authorise_agent(&mut self, participant: Name, agent: Name) -> ActionResult {
         self.find_participant_index(agent)?;
-        let revoked_counts =
-            self.governance.directory.participants.iter().map(|p| p.revoked_agents.len());
-        let counts_revoked = !self.rules.exempts_revoked_agents
-            || revoked_counts.sum::<usize>() >= MAX_EXEMPT_REVOKED_AGENT_COUNT;
+        let participants = &self.governance.directory.participants;
+        let count_revoked = || participants.iter().map(|entry| entry.revoked_agents.len()).sum();
+        let revoked_count = *self.governance.revoked_agent_count.get_or_insert_with(count_revoked);
+        let counts_revoked =
+            !self.rules.exempts_revoked_agents || revoked_count >= MAX_EXEMPT_REVOKED_AGENT_COUNT;
         let entry = self.edit_participant(participant)?;
         let revoked_agents = entry.revoked_agents.iter().filter(|_| counts_revoked);
         let mut counted = entry.agents.iter().chain(revoked_agents);
         let has_capacity = counted.clone().count() < MAX_AGENT_COUNT;
         require(has_capacity || counted.any(|&name| name == agent), Outcome::LimitReached)?;
+        let old_count = entry.revoked_agents.len();
         move_name(agent, &mut entry.revoked_agents, &mut entry.agents);
+        let removed_count = old_count - entry.revoked_agents.len();
+        self.governance.revoked_agent_count = Some(revoked_count - removed_count);
+        Ok(())
+    }
+
+    pub(super) fn revoke_agent(&mut self, participant: Name, agent: Name) -> ActionResult {
+        let entry = self.edit_participant(participant)?;
+        require(entry.has_ever_authorised(agent), Outcome::UnknownAgent)?;
+        let old_count = entry.revoked_agents.len();
+        move_name(agent, &mut entry.agents, &mut entry.revoked_agents);
+        let added_count = entry.revoked_agents.len() - old_count;
+        self.governance.revoked_agent_count.iter_mut().for_each(|count| *count += added_count);
         Ok(())
     }
 
@@ -112,7 +126,7 @@ impl Transition<'_> {
 }
 
 /// Removes `name` from `source`, and appends it to `destination` unless it is there.
-pub(super) fn move_name(name: Name, source: &mut Vec<Name>, destination: &mut Vec<Name>) {
+fn move_name(name: Name, source: &mut Vec<Name>, destination: &mut Vec<Name>) {
     source.retain(|&other| other != name);
     if !destination.contains(&name) {
         destination.push(name);

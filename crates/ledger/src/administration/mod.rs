@@ -19,7 +19,6 @@ use hinterland_types::{
 
 pub(crate) use self::booked_trades::BookingContext;
 use self::governance::ReaderRole;
-use self::members::move_name;
 use crate::cutoffs::is_in_retention;
 use crate::markers::create_credit_limit_marker;
 use crate::records::Record;
@@ -140,9 +139,7 @@ impl Transition<'_> {
                 self.authorise_agent(participant, agent)?;
             }
             AdminAction::RevokeAgent { participant, agent } => {
-                let entry = self.edit_participant(participant)?;
-                require(entry.has_ever_authorised(agent), Outcome::UnknownAgent)?;
-                move_name(agent, &mut entry.agents, &mut entry.revoked_agents);
+                self.revoke_agent(participant, agent)?;
             }
         }
         Ok(())

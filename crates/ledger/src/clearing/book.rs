@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::{LeafHasher, TrieEntry};
-use hinterland_types::{Amount, Book, Hash, Name, Obligation, ObligationStatus, Salt};
+use hinterland_types::{Amount, Book, Hash, Name, Obligation, ObligationStatus, Price, Salt};
 
 use super::ShortPositions;
 use crate::member_table::MemberEntry;
@@ -34,9 +34,9 @@ impl BookEntry {
         Self { book, paid_obligations: Trie::EMPTY, short_positions: ShortPositions::default() }
     }
 
-    pub(super) fn edit_short_positions(&mut self, edit: impl FnOnce(&mut ShortPositions)) {
-        edit(&mut self.short_positions);
-        self.book.short_exposure = self.short_positions.get_exposure();
+    /// Follows every change of `short_positions` or of the risk prices.
+    pub(super) fn update_exposure(&mut self, risk_prices: &[Price]) {
+        self.book.short_exposure = self.short_positions.revalue_quantities(risk_prices);
     }
 
     /// Returns the headroom less the cash balance and the credit limit.

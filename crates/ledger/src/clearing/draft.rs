@@ -9,11 +9,21 @@ use hinterland_types::{
 };
 
 use super::deferred::DeferredChanges;
-use super::{BookEntry, CancellationEntry, ClearingState, ShortPositions, index_risk_prices};
+use super::{
+    BookEntry, CancellationEntry, ClearingState, ShortPositions, count_summands, index_risk_prices,
+    needs_short_positions,
+};
 use crate::member_table::MemberTable;
 use crate::parallel::Parallelism;
 use crate::state::{AccountEntry, State, derive_salt};
 use crate::trie_draft::TrieDraft;
+
+/// The number of books that a thread edits at a time.
+const BOOKS_PER_TASK: usize = 16;
+/// This many positions are indexed or released in the time of one confirmation.
+const POSITIONS_PER_WORK: usize = 16;
+/// The change of a book takes as long as this many confirmations.
+const WORK_PER_BOOK: usize = 2;
 
 pub(crate) struct ClearingDraft<'a> {
     parent: &'a ClearingState,
@@ -28,12 +38,20 @@ pub(crate) struct ClearingDraft<'a> {
     pub last_cancellation_height: Height,
     /// The quarter-hour of the block's timestamp.
     first_undelivered: QuarterHour,
+    has_books: bool,
+    min_parallel_size: usize,
     pub results: ClearingResults,
 }
 
 impl<'a> ClearingDraft<'a> {
     /// Starts the block of `slot`, in which the quarter-hours that have ended carry no exposure.
-    pub fn new(chain: &Chain, parent: &'a State, slot: Slot, rules: Rules) -> Self {
+    pub fn new(
+        chain: &Chain,
+        parent: &'a State,
+        slot: Slot,
+        rules: Rules,
+        min_parallel_size: usize,
+    ) -> Self {
         let clearing = &parent.clearing;
         let get_quarter_hour = |slot| QuarterHour::containing(chain.get_slot_start(slot));
         let mut draft = Self {
@@ -46,6 +64,8 @@ impl<'a> ClearingDraft<'a> {
             cancellations: TrieDraft::new(&clearing.cancellations),
             last_cancellation_height: clearing.last_cancellation_height,
             first_undelivered: get_quarter_hour(slot),
+            has_books: rules.has_clearing,
+            min_parallel_size,
             results: ClearingResults::default(),
         };
         if rules.has_clearing && !parent.rules.has_clearing {
@@ -53,24 +73,29 @@ impl<'a> ClearingDraft<'a> {
             participants.for_each(|(index, entry)| draft.open_book(index, entry.name));
         }
         let previous = get_quarter_hour(parent.fixed_state.slot);
-        if !clearing.risk_prices.is_empty() && previous < draft.first_undelivered {
+        if clearing.has_short_positions && previous < draft.first_undelivered {
             draft.release_deliveries(parent, previous);
         }
         draft
     }
 
     fn release_deliveries(&mut self, parent: &'a State, previous: QuarterHour) {
-        let (prices, first_undelivered) = (&self.parent.risk_prices, self.first_undelivered);
-        let books = self.parent.books.iter_entries().zip(parent.accounts.iter_entries());
-        for (entry, account) in books.filter(|(entry, _)| entry.book.short_exposure != Amount(0)) {
-            self.edit_short_positions(entry.book.participant_index as usize, |positions| {
-                if previous.0 + 1 == first_undelivered.0 {
-                    positions.release_delivery(previous, prices);
-                } else {
-                    *positions = ShortPositions::new(&account.positions, prices, first_undelivered);
-                }
-            });
-        }
+        let (clearing, first_undelivered) = (self.parent, self.first_undelivered);
+        let release_book = |&entry: &&BookEntry| {
+            entry.short_positions.may_have_deliveries(first_undelivered).then(|| {
+                let mut entry = Box::new(entry.clone());
+                entry.short_positions.release_deliveries(previous..first_undelivered);
+                entry.update_exposure(&clearing.risk_prices);
+                entry
+            })
+        };
+        let books = Vec::from_iter(clearing.books.iter_entries());
+        let work = count_summands(&parent.accounts) / POSITIONS_PER_WORK;
+        let parallelism = Parallelism::for_work(work, self.min_parallel_size);
+        let groups = parallelism.map_chunks(&books, BOOKS_PER_TASK, |books| {
+            Vec::from_iter(books.iter().map(release_book))
+        });
+        self.books = groups.into_iter().flatten().collect();
     }
 
     #[inline]
@@ -101,15 +126,6 @@ impl<'a> ClearingDraft<'a> {
         let parent = self.parent;
         self.get_draft_slot(participant_index)
             .get_or_insert_with(|| parent.get_book(participant_index).clone().into())
-    }
-
-    #[inline]
-    fn edit_short_positions(
-        &mut self,
-        participant_index: usize,
-        edit: impl FnOnce(&mut ShortPositions),
-    ) {
-        self.edit_book(participant_index).edit_short_positions(edit);
     }
 
     /// Returns the participant's headroom less its cash balance and its credit limit. It is a lower bound
@@ -146,7 +162,8 @@ impl<'a> ClearingDraft<'a> {
     /// Accompanies every change of a participant's positions.
     #[inline]
     pub fn apply_position_change(&mut self, participant_index: usize, change: &PositionChange) {
-        if let Some(price) = self.find_risk_price(change.zone_index.into()) {
+        if self.parent.has_short_positions {
+            let price = self.find_risk_price(change.zone_index.into()).unwrap_or(Price(0));
             self.deferred.push_change(participant_index, *change, price);
         }
     }
@@ -158,6 +175,7 @@ impl<'a> ClearingDraft<'a> {
             self.edit_book(participant_index);
             let mut entry = self.books[participant_index].take().expect("the book has a draft");
             self.add_deferred(&mut entry);
+            entry.update_exposure(&self.parent.risk_prices);
             self.books[participant_index] = Some(entry);
             self.deferred.remove_changes(participant_index);
         }
@@ -166,13 +184,12 @@ impl<'a> ClearingDraft<'a> {
     /// Has the effect of [`Self::apply_deferred`] on every participant.
     pub fn apply_all_deferred(&mut self) {
         (0..self.deferred.get_index_bound()).for_each(|index| self.apply_deferred(index));
+        self.deferred = DeferredChanges::default();
     }
 
     fn add_deferred(&self, entry: &mut BookEntry) {
         let changes = self.deferred.iter_changes(entry.book.participant_index as usize);
-        entry.edit_short_positions(|positions| {
-            positions.apply_changes(changes, &self.parent.risk_prices, self.first_undelivered)
-        });
+        entry.short_positions.apply_changes(changes, self.first_undelivered);
     }
 
     /// Loads what [`Self::add_deferred`] reads for `indexes` into the processor's cache.
@@ -189,30 +206,34 @@ impl<'a> ClearingDraft<'a> {
     /// Returns the state after the block, whose `accounts` are committed. `list_zones` is called only
     /// if a risk price has changed.
     pub fn commit(
-        mut self,
+        self,
         accounts: &MemberTable<AccountEntry>,
         list_zones: impl FnOnce() -> Vec<Name>,
         salt_seed: Hash,
-        parallelism: Parallelism,
+        confirmation_count: usize,
     ) -> ClearingState {
-        let (parent, first_undelivered) = (self.parent, self.first_undelivered);
+        let parent = self.parent;
+        let has_new_prices = self.terms.risk_prices != parent.terms.risk_prices;
         let mut risk_prices = parent.risk_prices.clone();
-        if self.terms.risk_prices != parent.terms.risk_prices {
-            // The positions of `accounts` include these.
-            self.deferred = DeferredChanges::default();
+        if has_new_prices {
             risk_prices = index_risk_prices(&self.terms, &list_zones());
-            for (index, account) in accounts.iter_entries().enumerate() {
-                self.edit_short_positions(index, |positions| {
-                    *positions =
-                        ShortPositions::new(&account.positions, &risk_prices, first_undelivered);
-                });
-            }
         }
-        let is_changed = |&index: &usize| {
-            self.find_changed_book(index).is_some() || self.deferred.has_changes(index)
+        let builds_short_positions = self.has_books
+            && !parent.has_short_positions
+            && needs_short_positions(accounts, &risk_prices);
+        let indexes = if has_new_prices || builds_short_positions {
+            Vec::from_iter(0..accounts.entry_count())
+        } else {
+            let is_changed = |&index: &usize| {
+                self.find_changed_book(index).is_some() || self.deferred.has_changes(index)
+            };
+            let index_bound = self.books.len().max(self.deferred.get_index_bound());
+            Vec::from_iter((0..index_bound).filter(is_changed))
         };
-        let index_bound = self.books.len().max(self.deferred.get_index_bound());
-        let indexes = Vec::from_iter((0..index_bound).filter(is_changed));
+        let indexed_count = if builds_short_positions { count_summands(accounts) } else { 0 };
+        let work =
+            confirmation_count + WORK_PER_BOOK * indexes.len() + indexed_count / POSITIONS_PER_WORK;
+        let parallelism = Parallelism::for_work(work, self.min_parallel_size);
         let prefetch_books = |indexes: &[usize]| self.prefetch_books(indexes);
         let books = parent.books.update_with_prefetch(
             &indexes,
@@ -220,9 +241,14 @@ impl<'a> ClearingDraft<'a> {
             prefetch_books,
             |_, index, old| {
                 let mut entry = self.get_book(index).clone();
-                if self.deferred.has_changes(index) {
+                if builds_short_positions {
+                    let account = accounts.find_entry(index).expect("a book has an account");
+                    entry.short_positions =
+                        ShortPositions::new(&account.positions, self.first_undelivered);
+                } else if self.deferred.has_changes(index) {
                     self.add_deferred(&mut entry);
                 }
+                entry.update_exposure(&risk_prices);
                 if old.is_none_or(|old| old.book != entry.book) {
                     entry.book.salt = derive_salt("hinterland/book-salt", salt_seed, index);
                 }
@@ -241,10 +267,11 @@ impl<'a> ClearingDraft<'a> {
         ClearingState {
             terms: self.terms,
             books,
-            cycles: self.cycles.commit(0),
-            cancellations: self.cancellations.commit(0),
+            cycles: self.cycles.commit(),
+            cancellations: self.cancellations.commit(),
             last_cancellation_height: self.last_cancellation_height,
             risk_prices,
+            has_short_positions: parent.has_short_positions || builds_short_positions,
             headroom_offsets,
         }
     }

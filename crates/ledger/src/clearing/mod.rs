@@ -21,8 +21,12 @@ pub(crate) use self::deferred::get_max_increase;
 pub(crate) use self::draft::ClearingDraft;
 use self::short_positions::ShortPositions;
 use crate::member_table::MemberTable;
+use crate::parallel::Parallelism;
 use crate::state::AccountEntry;
 use crate::trie::{Entry, Trie};
+
+/// One block can index this many positions. With fewer, trades pay for the index only from the first risk price.
+const MAX_UNINDEXED_POSITION_COUNT: usize = 1_000_000;
 
 /// It is empty before rules version 4. A clone shares everything.
 #[derive(Clone)]
@@ -34,6 +38,8 @@ pub(crate) struct ClearingState {
     pub last_cancellation_height: Height,
     /// The risk prices of `terms` by zone index. It ends with the last one that is not zero.
     risk_prices: Arc<[Price]>,
+    /// Whether the books have their [`ShortPositions`]. No root depends on it.
+    has_short_positions: bool,
     /// Each book's collateral less its base exposure, so that a credit check reads no book.
     headroom_offsets: Arc<Vec<Amount>>,
 }
@@ -47,6 +53,7 @@ impl Default for ClearingState {
             cancellations: Trie::EMPTY,
             last_cancellation_height: Height(0),
             risk_prices: Arc::default(),
+            has_short_positions: false,
             headroom_offsets: Arc::default(),
         }
     }
@@ -67,14 +74,31 @@ impl ClearingState {
         first_undelivered: QuarterHour,
     ) {
         self.risk_prices = index_risk_prices(&self.terms, directory.zones());
-        for (entry, account) in books.iter_mut().zip(accounts.iter_entries()) {
-            entry.short_positions =
-                ShortPositions::new(&account.positions, &self.risk_prices, first_undelivered);
+        self.has_short_positions =
+            !books.is_empty() && needs_short_positions(accounts, &self.risk_prices);
+        if self.has_short_positions {
+            let accounts = Vec::from_iter(accounts.iter_entries());
+            let indexes = Parallelism::Threads.map_chunks(&accounts, 1, |accounts| {
+                ShortPositions::new(&accounts[0].positions, first_undelivered)
+            });
+            for (entry, short_positions) in books.iter_mut().zip(indexes) {
+                entry.short_positions = short_positions;
+                entry.update_exposure(&self.risk_prices);
+            }
         }
         self.headroom_offsets =
             Arc::new(books.iter().map(BookEntry::get_headroom_offset).collect());
         self.books = MemberTable::from_entries(books);
     }
+}
+
+fn count_summands(accounts: &MemberTable<AccountEntry>) -> usize {
+    accounts.iter_entries().map(|account| account.positions.count_summands()).sum()
+}
+
+/// A large state keeps the index without a risk price too, so that the first price is only a multiplication.
+fn needs_short_positions(accounts: &MemberTable<AccountEntry>, risk_prices: &[Price]) -> bool {
+    !risk_prices.is_empty() || count_summands(accounts) > MAX_UNINDEXED_POSITION_COUNT
 }
 
 fn index_risk_prices(terms: &ClearingTerms, zones: &[Name]) -> Arc<[Price]> {

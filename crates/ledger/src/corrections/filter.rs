@@ -13,6 +13,7 @@ use foldhash::fast::RandomState;
 
 use super::CorrectionEntry;
 use super::tombstones::TERMS_MASK;
+use crate::parallel::Parallelism;
 use crate::trie::Trie;
 
 /// The keys of one identity differ only in this many low bits.
@@ -21,6 +22,9 @@ const IDENTITY_SHIFT: u32 = TERMS_MASK.count_ones() + 1;
 const MIN_CAPACITY: usize = 32;
 const BITS_PER_IDENTITY: usize = 16;
 const WORD_BITS: usize = u64::BITS as usize;
+/// One thread builds the filter of this many entries in about 10 ms.
+const MIN_PARALLEL_ENTRY_COUNT: usize = 1 << 17;
+const ENTRIES_PER_TASK: usize = 1 << 13;
 
 pub(super) struct IdentityFilter {
     /// The length is a power of two.
@@ -40,7 +44,13 @@ impl IdentityFilter {
             identity_count: AtomicUsize::new(0),
             hasher: RandomState::default(),
         };
-        trie.iter_from(0).for_each(|entry| filter.insert_key(entry.key));
+        let subtrees = Vec::from_iter(trie.list_subtrees(ENTRIES_PER_TASK).into_iter().flatten());
+        let parallelism = Parallelism::for_work(trie.entry_count(), MIN_PARALLEL_ENTRY_COUNT);
+        parallelism.map_chunks(&subtrees, 1, |subtrees| {
+            let keys = Vec::from_iter(subtrees[0].iter_from(0).map(|entry| entry.key));
+            let new_count = keys.into_iter().filter(|&key| filter.set_bits(key)).count();
+            filter.identity_count.fetch_add(new_count, Relaxed);
+        });
         filter
     }
 
@@ -52,9 +62,14 @@ impl IdentityFilter {
         (&self.words[hash as usize & (self.words.len() - 1)], mask)
     }
 
-    pub fn insert_key(&self, key: u128) {
+    /// Returns whether the identity of `key` is new to the filter.
+    fn set_bits(&self, key: u128) -> bool {
         let (word, mask) = self.locate_key(key);
-        if word.fetch_or(mask, Relaxed) & mask != mask {
+        word.load(Relaxed) & mask != mask && word.fetch_or(mask, Relaxed) & mask != mask
+    }
+
+    pub fn insert_key(&self, key: u128) {
+        if self.set_bits(key) {
             self.identity_count.fetch_add(1, Relaxed);
         }
     }

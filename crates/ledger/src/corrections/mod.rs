@@ -27,6 +27,10 @@ impl State {
     pub fn find_refused_trade(&self, pending: &Trade) -> Option<Trade> {
         let entry = self.corrections.find_entry(pending.to_identity().compute_digest().0)?;
         let CorrectionRecord::RefusedTerms(terms) = entry.record else { return None };
+        // A rotation hides the terms that the old key has signed.
+        if entry.submitter != self.get_signer_id(usize::from(entry.submitter as u16)) {
+            return None;
+        }
         let RefusedTerms { delivery_start, duration_min, quantity_mwh, price_per_mwh, .. } = terms;
         let zone = self.directory.zones()[usize::from(terms.zone_index)];
         Some(Trade {
@@ -68,7 +72,8 @@ impl<'a> CorrectionDraft<'a> {
         self.trie.insert_entry(CorrectionEntry { key, submitter: submitter as u32, record });
     }
 
-    pub fn set_refused_terms(&mut self, request: &Request) {
+    /// `signer_id` is the result of [`State::get_signer_id`] for the signer of `request`.
+    pub fn set_refused_terms(&mut self, request: &Request, signer_id: u32) {
         let terms = RefusedTerms {
             zone_index: request.indexes.zone as u16,
             delivery_start: request.trade.delivery_start,
@@ -78,7 +83,7 @@ impl<'a> CorrectionDraft<'a> {
         };
         self.set_record(
             request.identity.0,
-            request.submitter,
+            signer_id as usize,
             CorrectionRecord::RefusedTerms(terms),
         );
     }
@@ -123,6 +128,6 @@ impl<'a> CorrectionDraft<'a> {
 
     /// Expired tombstones stay, because each block removes only a limited number.
     pub fn commit(&self) -> Trie<CorrectionEntry> {
-        self.trie.commit(0)
+        self.trie.commit()
     }
 }

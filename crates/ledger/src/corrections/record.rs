@@ -17,7 +17,8 @@ const COUNTER_TAG: u8 = 3;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct CorrectionEntry {
     pub key: u128,
-    /// The participant index of the signer that the record belongs to.
+    /// The participant index of the signer that the record belongs to. In refused terms, the high 16
+    /// bits count the rotations of its key.
     pub submitter: u32,
     pub record: CorrectionRecord,
 }

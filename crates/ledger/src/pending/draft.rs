@@ -161,6 +161,28 @@ impl<'a> PendingDraft<'a> {
         });
     }
 
+    /// Removes the parent's confirmations of `identities`, which may repeat, and returns them. It
+    /// precedes [`Self::add_identities`].
+    pub fn remove_inherited(&mut self, identities: &[IdentityDigest]) -> Vec<PendingRecord> {
+        let indexes = self.levels.find_indexes(identities).into_iter().flatten();
+        let remove =
+            |index| self.levels.remove_record(index).then(|| *self.levels.get_record(index));
+        indexes.filter_map(remove).collect()
+    }
+
+    /// Frees the identity if its confirmation is the parent's and satisfies `is_cancelled`. Returns that
+    /// confirmation, unless [`Self::remove_inherited`] has.
+    pub fn remove_cancelled(
+        &mut self,
+        identity_index: usize,
+        is_cancelled: impl Fn(BatchOrigin) -> bool,
+    ) -> Option<PendingRecord> {
+        let PendingIndex::Inherited(index) = self.current[identity_index]? else { return None };
+        let record = *self.levels.get_record(index);
+        self.current[identity_index].take_if(|_| is_cancelled(record.origin))?;
+        self.levels.remove_record(index).then_some(record)
+    }
+
     /// Removes every confirmation whose signer's participant index satisfies `is_removed`, and
     /// returns them in order of execution. `height` is the block's. Only [`Self::commit`] may follow.
     pub fn remove_submitters(

@@ -5,7 +5,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::merkle::LeafHasher;
-use hinterland_types::{Hash, QuarterHour};
+use hinterland_types::{Confirmation, Hash, IdentityDigest, Name, QuarterHour};
 
 use super::group::{BatchOrigin, PendingGroup, TradeSet};
 use crate::trie::Entry;
@@ -51,6 +51,26 @@ impl GroupEntry {
         }
     }
 
+    pub fn origin(&self) -> BatchOrigin {
+        self.origin
+    }
+
+    pub fn count_pending(&self) -> usize {
+        match &self.content {
+            Content::Decoded(group) => group.count_pending(),
+            Content::Encoded(bytes) => decode_prefix(bytes).0.into(),
+        }
+    }
+
+    pub fn list_identities(&self) -> Vec<IdentityDigest> {
+        self.get_group().iter_records().map(|record| record.identity).collect()
+    }
+
+    /// Returns the confirmations of the trades to which `participant` is a party.
+    pub fn list_party_confirmations(&self, participant: Name) -> Vec<Confirmation> {
+        self.get_group().list_party_confirmations(participant)
+    }
+
     pub(super) fn get_group(&self) -> Cow<'_, PendingGroup> {
         match &self.content {
             Content::Decoded(group) => Cow::Borrowed(group),
@@ -62,11 +82,7 @@ impl GroupEntry {
 
     /// Returns the group without the `removed` trades, which are pending, unless none remains.
     pub(super) fn remove_trades(&self, removed: &TradeSet) -> Option<Self> {
-        let pending_count = match &self.content {
-            Content::Decoded(group) => group.count_pending(),
-            Content::Encoded(bytes) => decode_prefix(bytes).0.into(),
-        };
-        let has_remainder = removed.count_indexes() < pending_count;
+        let has_remainder = removed.count_indexes() < self.count_pending();
         has_remainder.then(|| self.get_group().remove_trades(removed).map(Self::new))?
     }
 }

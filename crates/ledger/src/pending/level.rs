@@ -111,8 +111,9 @@ impl Levels {
         &self.0[index.level_index as usize].records()[index.item_index as usize]
     }
 
-    pub fn remove_record(&mut self, index: RecordIndex) {
-        self.0[index.level_index as usize].removed.insert(index.item_index as usize);
+    /// Returns false if the record has been removed before.
+    pub fn remove_record(&mut self, index: RecordIndex) -> bool {
+        !self.0[index.level_index as usize].removed.put(index.item_index as usize)
     }
 
     /// Removes the live records that satisfy `is_removed`, and returns them.

@@ -9,10 +9,11 @@ mod group;
 mod group_entry;
 mod level;
 
-use hinterland_types::{Confirmation, Hash, IdentityDigest, Name, OpenItemCursor, QuarterHour};
+use hinterland_types::{Confirmation, Hash, IdentityDigest, OpenItemCursor, QuarterHour};
 
 pub(crate) use self::draft::PendingDraft;
-use self::group::{BatchOrigin, get_group_key};
+pub(crate) use self::group::BatchOrigin;
+use self::group::get_group_key;
 pub(crate) use self::group_entry::GroupEntry;
 use self::level::{Levels, RecordIndex};
 use crate::identity_table::Identified;
@@ -24,7 +25,7 @@ pub(crate) use hinterland_types::count_quota_units;
 pub(crate) struct PendingRecord {
     pub identity: IdentityDigest,
     pub trade_digest: Hash,
-    origin: BatchOrigin,
+    pub origin: BatchOrigin,
     /// The index in the executed batch.
     trade_index: u32,
     pub delivery_start: QuarterHour,
@@ -67,22 +68,19 @@ impl PendingSet {
         &self.trie
     }
 
-    pub fn find_confirmation(&self, identity: IdentityDigest) -> Option<Confirmation> {
+    /// Like the other methods, it does not know whether a rotation has cancelled the confirmation.
+    pub fn find_confirmation(
+        &self,
+        identity: IdentityDigest,
+    ) -> Option<(BatchOrigin, Confirmation)> {
         let record = self.levels.get_record(self.levels.find_indexes(&[identity])[0]?);
-        Some(self.trie.find_entry(record.origin.get_key())?.get_group().get_confirmation(record))
+        let group = self.trie.find_entry(record.origin.get_key())?.get_group();
+        Some((record.origin, group.get_confirmation(record)))
     }
 
-    /// Iterates over the groups from `cursor`: each one's cursor, its number of confirmations, and
-    /// those of them to which `participant` is a party.
-    pub fn iter_party_groups(
-        &self,
-        participant: Name,
-        cursor: OpenItemCursor,
-    ) -> impl Iterator<Item = (OpenItemCursor, usize, Vec<Confirmation>)> {
-        self.trie.iter_from(get_group_key(cursor)).map(GroupEntry::get_group).map(move |group| {
-            let confirmations = group.list_party_confirmations(participant);
-            (group.origin().to_cursor(), group.count_pending(), confirmations)
-        })
+    /// Iterates over the groups from `cursor`, in order of execution.
+    pub fn iter_groups(&self, cursor: OpenItemCursor) -> impl Iterator<Item = &GroupEntry> {
+        self.trie.iter_from(get_group_key(cursor))
     }
 
     pub fn find_earliest_delivery(&self) -> Option<QuarterHour> {

@@ -9,7 +9,7 @@ use hinterland_types::{
 };
 
 use crate::member_table::MemberEntry;
-use crate::positions::Positions;
+use crate::positions::{MERGE_CHANGE_COUNT, Positions};
 use crate::trie::{Entry, Trie};
 
 #[derive(Clone)]
@@ -49,9 +49,10 @@ impl Entry for AccountEntry {
         self.participant_index.into()
     }
 
-    /// An account counts as expired when one of its positions has.
+    /// An account counts as expired when one of its positions has, or when it awaits a merge.
     fn get_expiry(&self) -> u64 {
-        self.positions.get_min_expiry()
+        let is_full = self.positions.change_count() >= MERGE_CHANGE_COUNT;
+        if is_full { 0 } else { self.positions.get_min_expiry() }
     }
 
     fn hash_bucket(hasher: &mut LeafHasher, entries: &[Self]) -> Hash {

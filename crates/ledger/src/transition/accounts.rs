@@ -2,6 +2,7 @@
 
 use hinterland_types::{Amount, DirectoryState, Hash, QuarterHour};
 
+use super::merge_plan::MergePlan;
 use crate::member_table::MemberTable;
 use crate::parallel::Parallelism;
 use crate::settlements::PartySettlements;
@@ -113,19 +114,19 @@ impl<'a> AccountDrafts<'a> {
         self.parent.accounts.prefetch_entries(&indexes, 1);
     }
 
-    /// Returns the accounts after the block, without the positions before `oldest_position`.
-    pub fn commit(
+    /// Returns the accounts after the block. Those of `plan` lose their positions before `oldest_position`.
+    pub(super) fn commit(
         mut self,
         directory: &DirectoryState,
         settlements: &PartySettlements,
+        plan: &MergePlan,
         salt_seed: Hash,
         oldest_position: QuarterHour,
         parallelism: Parallelism,
     ) -> MemberTable<AccountEntry> {
         let stored = &self.parent.accounts;
-        let cutoff = oldest_position.0.into();
         let parties = (0..self.drafts.len()).filter(|&index| settlements.has_party(index));
-        for index in stored.iter_expired(cutoff).chain(parties) {
+        for index in plan.accounts.ones().chain(parties) {
             self.edit_account(index);
         }
         let indexes = Vec::from_iter((0..self.drafts.len()).filter(|&i| self.drafts[i].is_some()));
@@ -138,7 +139,13 @@ impl<'a> AccountDrafts<'a> {
             entry.account.cash_balance = draft.cash_balance;
             entry.account.credit_limit = draft.credit_limit;
             entry.pending_count = draft.pending_count;
-            entry.positions.update(hasher, &settlements.list_changes(index), cutoff);
+            let changes = settlements.list_changes(index);
+            entry.positions.update(
+                hasher,
+                &changes,
+                oldest_position,
+                plan.accounts.contains(index),
+            );
             entry
         })
     }

@@ -4,8 +4,11 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use hinterland_types::merkle::LeafHasher;
-use hinterland_types::{Batch, BlockResults, Directory, Epoch, Hash, ResultTree, Settings, Slot};
+use hinterland_types::{
+    Batch, BlockResults, Directory, Epoch, Hash, ResultTree, Rules, Settings, Slot,
+};
 
+use super::merge_plan::MergePlan;
 use super::{GovernanceDraft, Transition};
 use crate::day_heads::extend_heads;
 use crate::entries::BlockEntries;
@@ -13,6 +16,11 @@ use crate::hash_chain::extend_accumulators;
 use crate::parallel::Parallelism;
 use crate::state::{BatchEntry, FixedState, State};
 use crate::trie::{Entry, Trie, sort_changes};
+
+/// Per block. It exceeds the number of records with an expiry that a block can add.
+const MAX_EXPIRED_RECORD_COUNT: usize = 12_000;
+/// A block removes at most this many more batch ids than it adds.
+const BASE_EXPIRED_BATCH_COUNT: usize = 50_000;
 
 impl Transition<'_> {
     /// Returns the new state, the result tree and the index entries of the block of `batches`.
@@ -27,6 +35,7 @@ impl Transition<'_> {
             self.governance;
         let FixedState { salt_seed, height, slot, .. } = fixed_state;
         let timestamp = chain.get_slot_start(slot);
+        let confirmation_count = self.results.outcomes.len();
         let mut clearing = self.clearing;
         let results = Arc::new(BlockResults {
             salt_seed,
@@ -50,7 +59,10 @@ impl Transition<'_> {
             let settlements = &self.settlements.group_by_party(directory.participants.len());
             let commit_accounts = || {
                 let cutoff = cutoffs.oldest_position;
-                accounts.commit(&directory, settlements, salt_seed, cutoff, parallelism)
+                let plan = MergePlan::new(&parent.accounts, settlements, cutoff, rules);
+                let work = confirmation_count + plan.work;
+                let parallelism = Parallelism::for_work(work, self.min_parallel_size);
+                accounts.commit(&directory, settlements, &plan, salt_seed, cutoff, parallelism)
             };
             let commit_heads = || {
                 let (stored, block) = (&parent.member_heads, (salt_seed, height, timestamp));
@@ -65,7 +77,7 @@ impl Transition<'_> {
                 || {
                     let (stored, cutoff) = (&parent.accumulators, cutoffs.oldest_result);
                     let accumulators = extend_accumulators(stored, &entries.added, cutoff);
-                    (accumulators, commit_batches(&parent.batches, batches, slot))
+                    (accumulators, commit_batches(&parent.batches, batches, slot, rules))
                 },
             )
         };
@@ -73,7 +85,9 @@ impl Transition<'_> {
             parallelism
                 .run_both(create_tree, || parallelism.run_both(commit_trades, commit_members));
         let list_zones = || Settings::new(chain.genesis(), &setting_overrides).zones;
-        let clearing = clearing.commit(&accounts, list_zones, salt_seed, parallelism);
+        let clearing = clearing.commit(&accounts, list_zones, salt_seed, confirmation_count);
+        let record_limit =
+            if rules.bounds_maintenance { MAX_EXPIRED_RECORD_COUNT } else { usize::MAX };
         let state = State {
             rules,
             fixed_state,
@@ -92,7 +106,7 @@ impl Transition<'_> {
             correction_filter: parent.correction_filter.derive_child_filter(),
             batches: batch_entries,
             accumulators,
-            records: self.records.commit(timestamp.0),
+            records: self.records.commit_with_expiry(timestamp.0, record_limit),
             head_coverage: parent
                 .head_coverage
                 .or_else(|| rules.has_day_heads.then(|| parent.compute_head_coverage(chain))),
@@ -128,9 +142,15 @@ fn commit_batches(
     stored: &Trie<BatchEntry>,
     batches: &[Arc<Batch>],
     slot: Slot,
+    rules: Rules,
 ) -> Trie<BatchEntry> {
     let hasher = &mut LeafHasher::default();
     let entries = batches.iter().map(|batch| BatchEntry::new(batch));
     let changes = sort_changes(entries.map(|entry| (entry.get_key(), entry)));
-    stored.remove_expired(hasher, slot.0).update(hasher, &changes, &|_, entry| Some(*entry))
+    let limit = if rules.bounds_maintenance {
+        BASE_EXPIRED_BATCH_COUNT + batches.len()
+    } else {
+        usize::MAX
+    };
+    stored.remove_expired(hasher, slot.0, limit).update(hasher, &changes, &|_, entry| Some(*entry))
 }

@@ -90,7 +90,8 @@ impl Transition<'_> {
             && !request.is_from_agent()
             && pending.is_some_and(|pending| pending.submitter != request.submitter)
         {
-            self.corrections.set_refused_terms(request);
+            self.corrections
+                .set_refused_terms(request, self.parent.get_signer_id(request.submitter));
         }
     }
 

@@ -7,6 +7,7 @@ mod accounts;
 mod commit;
 mod confirmations;
 mod corrections;
+mod merge_plan;
 mod rotation;
 
 use std::borrow::Cow;
@@ -14,8 +15,9 @@ use std::sync::Arc;
 
 use hinterland_types::{
     AdminAction, Amount, Batch, Chain, Confirmation, DirectoryState, Hash, LostBlocks,
-    MAX_EXPIRIES_PER_BLOCK, Outcome, PendingChange, QuarterHour, ResultLocation, Rules, Setting,
-    Slot, TransactionId, TransactionOutcome, get_first_result_index, iter_transactions,
+    MAX_EXPIRIES_PER_BLOCK, OpenItemCursor, Outcome, PendingChange, QuarterHour, ResultLocation,
+    Rules, Setting, Slot, TransactionId, TransactionOutcome, get_first_result_index,
+    iter_transactions,
 };
 
 use self::accounts::AccountDrafts;
@@ -43,6 +45,9 @@ pub(crate) struct Transition<'a> {
     /// A result or a confirmation with an earlier delivery supersedes no terms, even if a hold has
     /// kept it.
     pub oldest_superseding: QuarterHour,
+    /// Present if the parent's pending confirmations may include cancelled ones.
+    cancellation_cursor: Option<OpenItemCursor>,
+    min_parallel_size: usize,
 
     pub accounts: AccountDrafts<'a>,
     pub settlements: SettlementLog,
@@ -68,6 +73,8 @@ pub(crate) struct GovernanceDraft<'a> {
     pub pending_change: Option<Arc<PendingChange>>,
     /// The digest of the change with which the block ends its epoch.
     pub node_change: Option<Hash>,
+    /// The total of all participants' `revoked_agents`, once a transaction has needed it.
+    pub revoked_agent_count: Option<usize>,
 }
 
 /// The results of the block so far.
@@ -88,6 +95,7 @@ impl<'a> Transition<'a> {
         slot: Slot,
         rules: Rules,
         batches: &[Arc<Batch>],
+        min_parallel_size: usize,
     ) -> Self {
         let expiry_hold = ExpiryHold::find_for_child(chain, parent, slot, rules);
         let mut cutoffs = Cutoffs::with_hold(chain, &parent.directory, slot, expiry_hold);
@@ -122,6 +130,8 @@ impl<'a> Transition<'a> {
             cutoffs,
             expiry_hold,
             oldest_superseding,
+            cancellation_cursor: parent.find_cancellation_cursor(),
+            min_parallel_size,
             accounts: AccountDrafts::new(parent),
             settlements: SettlementLog::with_capacity(capacity),
             pending: PendingDraft::new(&parent.pending, capacity),
@@ -130,7 +140,7 @@ impl<'a> Transition<'a> {
             entries: BlockEntries::with_capacity(capacity),
             records: TrieDraft::new(&parent.records),
             payments: PaymentDraft::new(&parent.payments),
-            clearing: ClearingDraft::new(chain, parent, slot, rules),
+            clearing: ClearingDraft::new(chain, parent, slot, rules, min_parallel_size),
             transaction_id: TransactionId::ZERO,
             governance: GovernanceDraft {
                 directory: Cow::Borrowed(parent.directory.state()),
@@ -141,6 +151,7 @@ impl<'a> Transition<'a> {
                     pending.change.release.is_none_or(|next| next.may_follow_rules(rules.version))
                 }),
                 node_change: None,
+                revoked_agent_count: None,
             },
             results: ResultDraft {
                 next_location,
@@ -153,6 +164,7 @@ impl<'a> Transition<'a> {
             transition.records.insert_entry(marker);
         }
         transition.corrections.remove_expired_tombstones(cutoffs.oldest_result);
+        let expired = transition.sweep_cancelled_confirmations(expired);
         transition.expire_confirmations(expired);
         transition
     }

@@ -33,7 +33,7 @@ impl Harness {
     }
 
     /// Returns the batch that rotates the key of `utility`, which signs with the new key from now.
-    fn rotate_key(&mut self, slot: u64, utility: u16) -> Vec<Arc<Batch>> {
+    pub fn rotate_key(&mut self, slot: u64, utility: u16) -> Vec<Arc<Batch>> {
         let participant = get_utility_name(utility);
         let key = create_key(utility as u8);
         let action = AdminAction::RotateKey { participant, public_key: key.public_key() };

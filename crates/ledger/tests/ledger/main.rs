@@ -2,6 +2,7 @@
 
 mod administration;
 mod blocks;
+mod bounded_work;
 mod clearing;
 mod corrections;
 mod day_heads;
