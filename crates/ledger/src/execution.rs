@@ -9,7 +9,7 @@ use hinterland_types::{
     RulesVersion, Slot, compute_payload_root, iter_transactions,
 };
 
-use crate::administration::BookingContext;
+use crate::administration::{BookingContext, get_booking_submitter};
 use crate::entries::BlockEntries;
 use crate::identity_table::IdentityTable;
 use crate::parallel::Parallelism;
@@ -170,9 +170,9 @@ pub(crate) fn execute_block(
     });
     for batch in batches {
         let Some(transaction) = batch.transaction() else { continue };
+        let signer = get_booking_submitter(batch, rules);
         transition.clearing.apply_all_deferred();
-        let context =
-            &mut BookingContext { identities: &mut identities, source, signer: batch.signer() };
+        let context = &mut BookingContext { identities: &mut identities, source, signer };
         transition.execute_transaction(transaction, context);
     }
     transition.complete_rotations(batches);

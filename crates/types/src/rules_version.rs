@@ -73,6 +73,7 @@ impl RulesVersion {
             has_pending_changes: from_v4,
             has_payment_extensions: from_v5,
             bounds_maintenance: from_v5,
+            operator_submits_bookings: from_v5,
             min_quota_pool_units: match self {
                 Self::V1 => None,
                 Self::V2 => Some(750_000),
@@ -136,6 +137,8 @@ pub struct Rules {
     /// Each block merges and drops a limited amount of positions, and removes a limited number of
     /// cancelled confirmations, expired records and expired batch ids.
     pub bounds_maintenance: bool,
+    /// The `submitter` of a booked trade is never the member that confirms a close-out.
+    pub operator_submits_bookings: bool,
     /// The least size of the common pool of pending confirmations. `None` leaves `pending_quota` as
     /// the only limit.
     pub min_quota_pool_units: Option<u64>,

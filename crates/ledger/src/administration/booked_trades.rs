@@ -6,9 +6,9 @@ use std::iter;
 
 use hinterland_types::TransactionOutcome as Outcome;
 use hinterland_types::{
-    Amount, Cancellation, CancellationDetails, ClearingEvent, Confirmation, DateTime, Epoch, Hash,
-    HeadEvent, Height, IdentityDigest, Name, Quantity, ResultLocation, Trade, TradeDigests,
-    TradeIndexes,
+    Amount, Batch, Cancellation, CancellationDetails, ClearingEvent, Confirmation, DateTime, Epoch,
+    Hash, HeadEvent, Height, IdentityDigest, Name, Quantity, ResultLocation, Rules, Trade,
+    TradeDigests, TradeIndexes,
 };
 
 use super::{ActionResult, require};
@@ -23,8 +23,19 @@ use crate::transition::Transition;
 pub(crate) struct BookingContext<'a, 'b> {
     pub identities: &'a mut IdentityTable<IdentityDigest>,
     pub source: &'a OutcomeSource<'b>,
-    /// The first signer of the transaction. It is the `submitter` of the trade's result.
+    /// The `submitter` of the trade's result.
     pub signer: Name,
+}
+
+/// Returns the first operator that has signed the transaction of `batch`. A participant as the `submitter`
+/// would receive the results of the close-out's trades with house accounts.
+pub(crate) fn get_booking_submitter(batch: &Batch, rules: Rules) -> Name {
+    let signed = batch.signed_transaction().filter(|_| rules.operator_submits_bookings);
+    let operator = signed.and_then(|signed| {
+        let mut signers = signed.signatures.iter().map(|entry| entry.signer);
+        signers.find(|&signer| Some(signer) != signed.transaction.action.get_cosigner())
+    });
+    operator.unwrap_or(batch.signer())
 }
 
 /// A trade that has passed the checks of its terms and its identity.

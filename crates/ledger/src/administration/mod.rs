@@ -17,7 +17,7 @@ use hinterland_types::{
     AdminAction, Amount, ClearingEntry, ClearingEvent, GateExtension, PaymentTerms, Transaction,
 };
 
-pub(crate) use self::booked_trades::BookingContext;
+pub(crate) use self::booked_trades::{BookingContext, get_booking_submitter};
 use self::governance::ReaderRole;
 use crate::cutoffs::is_in_retention;
 use crate::markers::create_credit_limit_marker;

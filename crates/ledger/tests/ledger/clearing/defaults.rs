@@ -86,3 +86,29 @@ fn confirming_member_must_sign_and_does_not_count_as_an_operator() {
         assert_eq!(error, BatchError::from(expected).into());
     }
 }
+
+#[test]
+fn confirming_member_is_not_the_submitter_of_a_close_out_from_version_5() {
+    let member = parse_name("alpha-power");
+    for (version, expected) in
+        [(RulesVersion::V4, member), (RulesVersion::V5, get_operator_name(0))]
+    {
+        let mut harness = create_harness(0);
+        harness.producer.set_build_version(version);
+        let credit_limit = Amount(100 * UNIT);
+        let (participant, public_key) = (member, create_key(8).public_key());
+        harness.fixture.member_keys.insert(member, create_key(8));
+        harness.finalize_actions(&[
+            open_house_account(FUND, 100 * UNIT),
+            AdminAction::AdmitParticipant { participant, public_key, credit_limit },
+            suspend_utility(0),
+        ]);
+        let house_trade = harness.fixture.create_trade("t", FUND, 0);
+        let trades = vec![Trade { buyer: member, ..house_trade.clone() }, house_trade];
+        let (participant, confirmed_by) = (get_utility_name(0), Some(member));
+        let action = AdminAction::CloseOut { participant, confirmed_by, trades };
+        let tree = harness.finalize_actions(&[action]).tree;
+        let booked = &tree.results().clearing.booked_trades;
+        assert_eq!(Vec::from_iter(booked.iter().map(|entry| entry.submitter)), [expected; 2]);
+    }
+}
