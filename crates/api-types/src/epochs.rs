@@ -26,6 +26,8 @@ pub struct ChangeResponse {
     pub epoch: Epoch,
     /// The release of the running binary.
     pub release: Release,
+    /// That of the node's latest final block, once it has loaded its state.
+    pub rules_version: Option<u32>,
     #[serde(flatten)]
     pub readiness: NodeReadiness,
 }

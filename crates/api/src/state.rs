@@ -10,7 +10,7 @@ use hinterland_ledger::LedgerView;
 use hinterland_storage::{IdentityRecord, StoreReader};
 use hinterland_types::{
     Batch, Chain, Directory, EpochRegistry, FinalizedBlock, Height, Name, NodeState, NodeStatus,
-    ResultTree, Slot, SubmissionError, Timestamp,
+    ResultTree, RulesVersion, Slot, SubmissionError, Timestamp,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -141,6 +141,11 @@ impl ServerState {
     /// Returns `None` before [`Self::restore`].
     pub fn get_published_height(&self) -> Option<Height> {
         get_height(&self.view.borrow())
+    }
+
+    /// Returns that of the published view, or `None` before [`Self::restore`].
+    pub fn get_rules_version(&self) -> Option<RulesVersion> {
+        self.view.borrow().as_ref().map(LedgerView::rules_version)
     }
 
     /// Returns the height and the completed expiry slot of the published view, or `None` before [`Self::restore`].

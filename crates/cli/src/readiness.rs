@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use hinterland_api_types::ChangeResponse;
 use hinterland_client::{ChainReader, ClientOptions, Credentials};
-use hinterland_types::{Chain, NodeChange, NodeId, PendingChange, Release};
+use hinterland_types::{Chain, NodeChange, NodeId, PendingChange, Release, RulesVersion};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -25,6 +25,8 @@ pub struct NodeRow {
     pub node: NodeId,
     /// That of the running binary, unless the node is unreachable.
     pub release: Option<Release>,
+    /// That of the node's latest final block.
+    pub rules_version: Option<u32>,
     pub staged_releases: Vec<Release>,
     /// Whether the pending change cannot activate without the node.
     pub is_required: bool,
@@ -57,22 +59,34 @@ impl ReadinessReport {
             is_required: change.is_some_and(|change| change.requires_node(&chain, node)),
             unready_reason: find_unready_reason(&chain, change, &answer),
             release: answer.as_ref().ok().map(|response| response.release),
+            rules_version: answer.as_ref().ok().and_then(|response| response.rules_version),
             staged_releases: answer
                 .map_or(Vec::new(), |response| response.readiness.staged_releases),
         });
         Ok(Self { rows: rows.collect(), pending_change, chain })
     }
 
-    /// Without a pending change, marks the nodes that do not run `release`. That defaults to the latest
-    /// one that any node runs or has staged.
+    /// Without a pending change, marks the nodes that do not run `release` or have no final block under its
+    /// rules. `release` defaults to the latest one that any node runs or has staged.
     pub fn require_release(&mut self, release: Option<Release>) {
         let known_releases =
             self.rows.iter().flat_map(|row| row.staged_releases.iter().chain(&row.release));
         let expected = release.or(known_releases.max().copied());
         let Some(expected) = expected.filter(|_| self.pending_change.is_none()) else { return };
-        for row in self.rows.iter_mut().filter(|row| row.release != Some(expected)) {
-            row.unready_reason
-                .get_or_insert(format!("it does not run {expected}, which is not pending"));
+        for row in self.rows.iter_mut().filter(|row| row.unready_reason.is_none()) {
+            // The nodes of rules version 4 report no version.
+            let rules_version = row.rules_version.unwrap_or(RulesVersion::V4 as u32);
+            row.unready_reason = if row.release != Some(expected) {
+                Some(format!("it does not run {expected}, which is not pending"))
+            } else if rules_version >= expected.rules_version {
+                None
+            } else if self.chain.release() == Some(expected) {
+                Some(format!("it has no final block of {expected} yet"))
+            } else {
+                Some(format!(
+                    "it has no final block under the rules of {expected}, which is neither active nor pending"
+                ))
+            };
         }
     }
 
@@ -142,7 +156,7 @@ fn find_unready_reason(
     change: Option<&NodeChange>,
     answer: &Result<ChangeResponse, String>,
 ) -> Option<String> {
-    let ChangeResponse { epoch, release, readiness } = match answer {
+    let ChangeResponse { epoch, release, readiness, .. } = match answer {
         Ok(response) => response,
         Err(error) => return Some(format!("its API is unreachable: {error}")),
     };

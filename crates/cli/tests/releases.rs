@@ -121,6 +121,12 @@ impl Workspace {
         self.run_command("verify --genesis net/genesis.json before after", 0);
     }
 
+    fn copy_directory(&self, source: &str, destination: &str) {
+        let paths = [source, destination].map(|name| self.resolve_path(name));
+        fs::remove_dir_all(&paths[1]).ok();
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    }
+
     fn write_script(&self, name: &str, body: &str) {
         // No file that this process has written is executed, because a concurrent fork could hold it open.
         self.write_file("script.txt", &format!("#!/bin/sh\n{body}\n"));
@@ -278,13 +284,8 @@ fn release_that_fails_its_check_waits_and_one_that_fails_to_start_is_undone_with
 fn lost_node_with_blocks_of_an_abandoned_release_returns_to_the_installed_binary() {
     let workspace = Workspace::for_upgrade(&[]);
     let names = workspace.list_node_names().join(" ");
-    let copy_directory = |source: &str, destination: &str| {
-        let paths = [source, destination].map(|name| workspace.resolve_path(name));
-        fs::remove_dir_all(&paths[1]).ok();
-        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
-    };
     workspace.run_command("devnet down --dir net", 0);
-    copy_directory("net/data", "backup");
+    workspace.copy_directory("net/data", "backup");
     workspace.run_command(&format!("devnet start --dir net {names}"), 0);
     workspace.stage_binary("hinterland-next", "validator-0");
     workspace.schedule_release("");
@@ -294,9 +295,34 @@ fn lost_node_with_blocks_of_an_abandoned_release_returns_to_the_installed_binary
     });
     workspace.run_command("devnet down --dir net", 0);
 
-    copy_directory("net/data/producer-2", "backup/producer-2");
-    copy_directory("backup", "net/data");
+    workspace.copy_directory("net/data/producer-2", "backup/producer-2");
+    workspace.copy_directory("backup", "net/data");
     workspace.run_command("restore run --dir net --lost producer-2", 0);
     workspace.run_command(&format!("devnet start --dir net {names}"), 0);
     workspace.assert_running(Release::OWN);
+}
+
+#[test]
+fn status_fails_while_the_new_binary_runs_a_chain_that_was_restored_to_before_its_release() {
+    let workspace = Workspace::for_upgrade(&[]);
+    let names = workspace.list_node_names();
+    workspace.run_command("devnet down --dir net", 0);
+    workspace.copy_directory("net/data", "backup");
+    workspace.run_command(&format!("devnet start --dir net {}", names.join(" ")), 0);
+    workspace.stage_binary("hinterland-next", "validator-0");
+    workspace.schedule_release("");
+    workspace.run_command(&format!("{STATUS} {NEXT_RELEASE} --wait-s 60"), 0);
+    workspace.run_command("devnet down --dir net", 0);
+
+    workspace.copy_directory("backup", "net/data");
+    workspace.run_command("restore run --dir net", 0);
+    let mut start = Command::new(&*NEXT_BINARY);
+    start.args(["devnet", "start", "--observe-s", "0", "--dir"]).arg(workspace.resolve_path("net"));
+    assert!(start.args(names).output().unwrap().status.success());
+    workspace.run_command("status --genesis net/genesis.json --wait-s 60", 0);
+    let error = workspace.run_command(STATUS, 1).stderr;
+    assert!(error.contains("neither active nor pending"), "{error}");
+
+    workspace.schedule_release("");
+    workspace.assert_running(NEXT_RELEASE);
 }

@@ -54,5 +54,7 @@ pub async fn list_epochs(
 #[utoipa::path(get, path = "/v1/change", responses((status = 200, body = ChangeResponse)))]
 pub async fn get_change(State(state): SharedState) -> Json<ChangeResponse> {
     let epoch = state.epochs.get_chain().epoch();
-    Json(ChangeResponse { epoch, release: Release::OWN, readiness: state.node.get_readiness() })
+    let rules_version = state.get_rules_version().map(|version| version as u32);
+    let readiness = state.node.get_readiness();
+    Json(ChangeResponse { epoch, release: Release::OWN, rules_version, readiness })
 }

@@ -44,7 +44,7 @@ enum Command {
     Schedule(ScheduleArgs),
     /// Prints the pending change of the nodes or of their release, and which nodes are ready
     ///
-    /// The exit status is 0 if no change is pending and every node runs RELEASE.
+    /// The exit status is 0 if no change is pending and every node runs RELEASE and has a final block under its rules.
     Status {
         /// The expected release [default: the pending one, or else the latest that a node runs or has staged]
         release: Option<Release>,
