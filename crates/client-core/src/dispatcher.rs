@@ -287,7 +287,7 @@ impl<R> Dispatcher<R> {
         }
         expired.iter().for_each(|&key| self.tracker.enqueue_repetition(key));
         let executed_count = executed.len();
-        self.tracker.repeat_underranked_entries(now, &mut executed);
+        self.tracker.repeat_underranked_entries(now, block.results(), &mut executed);
         self.is_flushing |= !expired.is_empty() || executed.len() < executed_count;
         self.batch_size.record_block(executed_count);
         self.queue_omitted_batches(now, header, last_executed, suspects);

@@ -89,7 +89,10 @@ pub(crate) fn decide_outcome(transition: &mut Transition, request: &Request) -> 
                 Outcome::Mismatch
             }
         }
-        Some(pending) if pending.trade_digest == request.trade_digest => {
+        Some(pending)
+            if pending.trade_digest == request.trade_digest
+                && !transition.has_later_refusal(request) =>
+        {
             check_credit(transition, request)
         }
         Some(_) => Outcome::Mismatch,

@@ -73,6 +73,7 @@ impl RulesVersion {
             has_pending_changes: from_v4,
             has_payment_extensions: from_v5,
             bounds_maintenance: from_v5,
+            orders_refused_replacements: from_v5,
             operator_submits_bookings: from_v5,
             min_quota_pool_units: match self {
                 Self::V1 => None,
@@ -137,6 +138,9 @@ pub struct Rules {
     /// Each block merges and drops a limited amount of positions, and removes a limited number of
     /// cancelled confirmations, expired records and expired batch ids.
     pub bounds_maintenance: bool,
+    /// A replacement that contradicts the other party's pending confirmation outranks its signer's
+    /// earlier batches.
+    pub orders_refused_replacements: bool,
     /// The `submitter` of a booked trade is never the member that confirms a close-out.
     pub operator_submits_bookings: bool,
     /// The least size of the common pool of pending confirmations. `None` leaves `pending_quota` as

@@ -195,20 +195,25 @@ impl Network {
             (_, Intent::Withdraw) => Outcome::NotPending,
             _ if self.is_suspended => Outcome::Suspended,
             (Pending(own), _) if own == terms || may_replace => Outcome::Pending,
-            (Awaiting(other), _) if other == terms => Outcome::Settled,
+            (Awaiting(other), _)
+                if other == terms && first_expiry >= identity.replacement_expiry =>
+            {
+                Outcome::Settled
+            }
             (Pending(_) | Awaiting(_), _) => Outcome::Mismatch,
             (Free, _) if self.is_quota_full => Outcome::QuotaExceeded,
             (Free, _) => Outcome::Pending,
         };
         if outcome.is_final() {
             (identity.state, identity.result_location) = (Final(terms, outcome), location);
-        } else if outcome == Outcome::Pending {
-            if intent.is_correction() {
-                identity.replacement_expiry = identity.replacement_expiry.max(first_expiry);
-            }
-            if identity.state != Pending(terms) {
-                (identity.state, identity.pending_expiry) = (Pending(terms), first_expiry);
-            }
+        }
+        let is_refused_by_counterparty =
+            outcome == Outcome::Mismatch && matches!(identity.state, Awaiting(_));
+        if intent.is_correction() && (outcome == Outcome::Pending || is_refused_by_counterparty) {
+            identity.replacement_expiry = identity.replacement_expiry.max(first_expiry);
+        }
+        if outcome == Outcome::Pending && identity.state != Pending(terms) {
+            (identity.state, identity.pending_expiry) = (Pending(terms), first_expiry);
         }
         outcome
     }

@@ -137,7 +137,11 @@ impl Process {
                     false => open.keys.iter().for_each(|&key| self.tracker.enqueue_repetition(key)),
                 }
             }
-            self.tracker.repeat_underranked_entries(network.read_clock(), &mut executed);
+            self.tracker.repeat_underranked_entries(
+                network.read_clock(),
+                block.results.results(),
+                &mut executed,
+            );
             self.tracker.remove_abandoned(slot, |id| block.batch_ids.contains(id));
             self.tracker.apply_block(
                 &block.results,

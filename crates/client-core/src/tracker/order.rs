@@ -4,7 +4,10 @@
 
 use std::time::{Duration, Instant};
 
-use hinterland_types::{BATCH_LIFETIME, Batch, BatchId, Height, Intent, Slot, Timestamp, Trade};
+use foldhash::HashSet;
+use hinterland_types::{
+    BATCH_LIFETIME, Batch, BatchId, Height, Intent, Outcome, ProvenResult, Slot, Timestamp, Trade,
+};
 
 use super::{Entry, State, Tracker, has_same_identity};
 use crate::clock::Now;
@@ -78,23 +81,38 @@ impl<R> Tracker<R> {
         BatchOrder { intent, entry_intent: entry.intent, first_expiry, ranked_at }
     }
 
-    /// Removes the replacements from `executed` that ranked before their calls, and queues them with a
-    /// greater rank. That happens if the client has seen only blocks from before a stall.
-    pub fn repeat_underranked_entries(&mut self, now: Now, executed: &mut Vec<EntryKey>) {
+    /// Removes the submissions from `executed` that ranked before their calls, and queues them with a
+    /// greater rank. That happens if the client has seen only blocks from before a stall. A confirmation is
+    /// repeated only if `results` has its `Mismatch`, which an earlier call's replacement may have caused.
+    pub fn repeat_underranked_entries(
+        &mut self,
+        now: Now,
+        results: &[ProvenResult],
+        executed: &mut Vec<EntryKey>,
+    ) {
+        let mismatches = results.iter().filter(|result| result.outcome == Outcome::Mismatch);
+        let mismatched = HashSet::from_iter(mismatches.map(|result| &result.trade));
         executed.retain(|&key| {
-            let Some(entry) = self.entries.get(key) else { return true };
-            let (Intent::Replace, Intent::RepeatReplace(rank), false) =
-                (entry.queued.intent, entry.intent, entry.is_superseded)
-            else {
+            let Some(entry) = self.entries.get(key).filter(|entry| !entry.is_superseded) else {
                 return true;
             };
+            let (rank, tolerance) = match (entry.queued.intent, entry.intent) {
+                (Intent::Replace, Intent::RepeatReplace(rank)) => (rank, Duration::ZERO),
+                (Intent::Confirm, Intent::RepeatConfirm(rank))
+                    if mismatched.contains(&entry.queued.trade) =>
+                {
+                    (rank, ORDER_TOLERANCE)
+                }
+                _ => return true,
+            };
             let age = now.instant.saturating_duration_since(entry.queued.called_at);
-            let call_rank = self.compute_expiry_slot(now, age);
-            if rank < call_rank {
-                self.entries[key].intent = Intent::RepeatReplace(call_rank);
+            let is_underranked = rank < self.compute_expiry_slot(now, age + tolerance);
+            if is_underranked {
+                let intent = entry.queued.intent.to_repetition(self.compute_expiry_slot(now, age));
+                self.entries[key].intent = intent;
                 self.enqueue_repetition(key);
             }
-            rank >= call_rank
+            !is_underranked
         });
     }
 

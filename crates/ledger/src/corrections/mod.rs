@@ -92,7 +92,11 @@ impl<'a> CorrectionDraft<'a> {
     pub fn get_history(&self, identity: IdentityDigest) -> CorrectionHistory {
         match self.find_record(get_history_key(identity)) {
             Some(CorrectionRecord::History(history)) => history,
-            _ => CorrectionHistory { latest_delivery: QuarterHour(0), replacement_expiry: Slot(0) },
+            _ => CorrectionHistory {
+                latest_delivery: QuarterHour(0),
+                replacement_expiry: Slot(0),
+                refusal_expiry: Slot(0),
+            },
         }
     }
 

@@ -50,6 +50,8 @@ pub(crate) struct CorrectionHistory {
     pub latest_delivery: QuarterHour,
     /// The greatest first expiry of the replacements that have executed.
     pub replacement_expiry: Slot,
+    /// The greatest first expiry of the other party's replacements that got `mismatch`.
+    pub refusal_expiry: Slot,
 }
 
 /// Terms that were replaced or refused.
@@ -83,9 +85,12 @@ impl CorrectionRecord {
         };
         match self {
             Self::RefusedTerms(terms) => terms,
-            Self::History(CorrectionHistory { latest_delivery, replacement_expiry }) => {
-                create_fields(HISTORY_TAG, latest_delivery, 0, replacement_expiry.0.cast_signed())
-            }
+            Self::History(history) => create_fields(
+                HISTORY_TAG,
+                history.latest_delivery,
+                history.refusal_expiry.0.cast_signed(),
+                history.replacement_expiry.0.cast_signed(),
+            ),
             Self::Tombstone(Tombstone { delivery_start, is_active, replace_refusal }) => {
                 let tag = if is_active { ACTIVE_TAG } else { PROVISIONAL_TAG };
                 create_fields(tag, delivery_start, replace_refusal as i64, 0)
@@ -101,6 +106,7 @@ impl CorrectionRecord {
             HISTORY_TAG => Self::History(CorrectionHistory {
                 latest_delivery: delivery_start,
                 replacement_expiry: Slot(price_per_mwh.0.cast_unsigned()),
+                refusal_expiry: Slot(quantity_mwh.0.cast_unsigned()),
             }),
             tag @ (PROVISIONAL_TAG | ACTIVE_TAG) => Self::Tombstone(Tombstone {
                 delivery_start,

@@ -28,6 +28,14 @@ impl Transition<'_> {
                 && first_expiry < self.pending.find_first_expiry(request.identity_index))
     }
 
+    /// Returns whether the signer, whose counterparty's confirmation is pending, has sent a later
+    /// replacement that got `Mismatch`.
+    #[inline]
+    pub fn has_later_refusal(&self, request: &Request) -> bool {
+        request.batch.get_first_expiry()
+            < self.corrections.get_history(request.identity).refusal_expiry
+    }
+
     /// Returns whether an earlier result of the identity has superseded the terms of `request`. Terms
     /// that were only refused may be the next trade under the identity, which `Replace` declares.
     #[inline]
@@ -86,12 +94,19 @@ impl Transition<'_> {
     #[cold]
     pub(super) fn record_mismatch(&mut self, request: &Request) {
         let pending = self.pending.find_confirmation(request.identity_index);
-        if self.rules.records_mismatches
-            && !request.is_from_agent()
-            && pending.is_some_and(|pending| pending.submitter != request.submitter)
+        let Some(pending_submitter) = pending.map(|pending| pending.submitter) else { return };
+        if !self.rules.records_mismatches
+            || request.is_from_agent()
+            || pending_submitter == request.submitter
+            || self.has_later_refusal(request)
         {
-            self.corrections
-                .set_refused_terms(request, self.parent.get_signer_id(request.submitter));
+            return;
+        }
+        self.corrections.set_refused_terms(request, self.parent.get_signer_id(request.submitter));
+        if self.rules.orders_refused_replacements && request.batch.intent().is_correction() {
+            let mut history = self.corrections.get_history(request.identity);
+            history.refusal_expiry = request.batch.get_first_expiry();
+            self.corrections.set_history(request.identity, pending_submitter, history);
         }
     }
 

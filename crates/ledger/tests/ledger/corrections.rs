@@ -683,3 +683,28 @@ fn terms_that_came_too_early_beyond_the_share_of_tombstones_settle_within_the_ho
     assert_eq!(harness.submit_confirmations(2, &[(0, &trade)]), [OutsideWindow]);
     assert_eq!(submit_after_retention(&mut harness, &trade), Settled);
 }
+
+#[test]
+fn delayed_batch_does_not_match_after_a_later_replacement_got_mismatch() {
+    for intent in [Confirm, Replace, Intent::RepeatConfirm(Slot(40))] {
+        for (version, expected) in [(RulesVersion::V4, Settled), (RulesVersion::V5, Mismatch)] {
+            let mut harness = Harness::default();
+            harness.producer.set_build_version(version);
+            let (trade, corrected) = create_variants(&harness);
+            let mut execute_batch = |slot, expiry_slot, entry| {
+                let batch = harness.sign_intent(expiry_slot, entry);
+                let outcome = harness.append_block(slot, &[batch]).tree.results().outcomes[0];
+                harness.reload_validator();
+                (outcome, list_open_items(&harness.get_view(), 0).0)
+            };
+            assert_eq!(execute_batch(1, 1, (1, Confirm, &trade)).0, Pending);
+            assert_eq!(execute_batch(2, 50, (0, Replace, &corrected)).0, Mismatch);
+            let (outcome, items) = execute_batch(3, 40, (0, intent, &trade));
+            assert_eq!(outcome, expected);
+            if outcome == Mismatch {
+                assert_eq!(items[0].refused_trade.as_ref(), Some(&corrected));
+                assert_eq!(execute_batch(4, 50, (0, Confirm, &trade)).0, Settled);
+            }
+        }
+    }
+}

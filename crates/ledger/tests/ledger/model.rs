@@ -62,6 +62,8 @@ struct Model {
     refused: BTreeMap<TradeIdentity, Trade>,
     /// A replacement's latest expiry since an identity became pending.
     corrections: BTreeMap<TradeIdentity, Slot>,
+    /// The latest expiry of the other party's refused replacements.
+    refused_corrections: BTreeMap<TradeIdentity, Slot>,
     /// The first expiry of the batch that first stored an identity's pending terms.
     pending_expiries: BTreeMap<TradeIdentity, Slot>,
     /// The terms that were stored or refused since the identity's last result, with `refuses_replace`.
@@ -131,7 +133,7 @@ impl Model {
             || (is_repetition && own.is_some() && expiry_slot < self.pending_expiries[&identity]);
         if is_held || ((intent == Intent::Confirm || has_later_terms) && differs_from_own) {
             if own.is_none() && trade.has_party(submitter) {
-                self.refused.insert(identity, trade.clone());
+                self.record_mismatch(trade, intent, expiry_slot);
             }
             return Outcome::Mismatch;
         }
@@ -147,8 +149,10 @@ impl Model {
                 self.pending.insert(identity, Confirmation { submitter, trade: trade.clone() });
                 return Outcome::Pending;
             }
-            if pending.is_some_and(|pending| pending.trade != *trade) {
-                self.refused.insert(identity, trade.clone());
+            if pending.is_some_and(|pending| pending.trade != *trade)
+                || self.refused_corrections.get(&identity).is_some_and(|&c| expiry_slot < c)
+            {
+                self.record_mismatch(trade, intent, expiry_slot);
                 return Outcome::Mismatch;
             }
         }
@@ -156,11 +160,22 @@ impl Model {
         self.settle(trade)
     }
 
+    fn record_mismatch(&mut self, trade: &Trade, intent: Intent, expiry_slot: Slot) {
+        let identity = trade.to_identity();
+        if self.refused_corrections.get(&identity).is_none_or(|&c| c <= expiry_slot) {
+            if intent != Intent::Confirm {
+                self.refused_corrections.insert(identity.clone(), expiry_slot);
+            }
+            self.refused.insert(identity, trade.clone());
+        }
+    }
+
     fn record_result(&mut self, trade: &Trade, location: ResultLocation) {
         let identity = trade.to_identity();
         self.pending.remove(&identity);
         self.refused.remove(&identity);
         self.corrections.remove(&identity);
+        self.refused_corrections.remove(&identity);
         self.pending_expiries.remove(&identity);
         for (terms, refuses_replace) in self.candidates.remove(&identity).unwrap_or_default() {
             *self.superseded.entry(terms).or_default() |= refuses_replace;
