@@ -1,0 +1,55 @@
+"""Slow disks, full disks and power losses, for the processes whose writes preload.c records."""
+
+import os
+import random
+import struct
+from pathlib import Path
+
+UNDO_HEADER = struct.Struct("<qqq")
+
+
+class Disk:
+    def __init__(self, name: str, data_directory: Path) -> None:
+        self.state_directory, self.data_directory = Path(os.environ["DISK_STATE_ROOT"]) / name, data_directory
+
+    def set_faults(self, sync_delay_ms: int = 0, is_full: bool = False) -> None:
+        with open(self.state_directory / "control", "r+b", buffering=0) as control_file:
+            control_file.write(struct.pack("<qq", sync_delay_ms, is_full))
+
+    def forget_writes(self) -> None:
+        """Makes the current files count as synced. The process must be stopped."""
+        for path in self.state_directory.glob("*-*"):
+            path.unlink()
+
+    def drop_unsynced_writes(self) -> None:
+        """Undoes the last unsynced writes of each file, and of some directories. The process must be stopped."""
+        for undo_path in self.state_directory.glob("undo-*"):
+            undo_writes(undo_path.with_name(undo_path.name.replace("undo", "dirty")), undo_path.read_bytes())
+        for entries_path in self.state_directory.glob("entries-*"):
+            directory_name, *lines = entries_path.read_text().splitlines()
+            directory = Path(directory_name)
+            is_same_directory = directory.exists() and entries_path.name == f"entries-{directory.stat().st_ino}"
+            if is_same_directory and directory.is_relative_to(self.data_directory) and random.random() < 0.7:
+                for path in filter(Path.is_file, list(directory.iterdir())):
+                    path.unlink()
+                for link_name, name in (line.split(" ", 1) for line in lines):
+                    os.link(self.state_directory / link_name, directory / name)
+        self.forget_writes()
+
+
+def undo_writes(path: Path, undo_log: bytes) -> None:
+    records, position = [], 0
+    while position + UNDO_HEADER.size <= len(undo_log):
+        file_size, offset, length = UNDO_HEADER.unpack_from(undo_log, position)
+        position += UNDO_HEADER.size + length
+        records.append((file_size, offset, undo_log[position - length : position]))
+    kept_size = written_size = path.stat().st_size
+    with open(path, "r+b", buffering=0) as file:
+        for file_size, offset, content in reversed(records[random.choice((0, random.randint(0, len(records)))) :]):
+            os.pwrite(file.fileno(), content, offset)
+            written_size = path.stat().st_size
+            kept_size = min(file_size, written_size)
+            file.truncate(kept_size)
+        # The last append that was undone may leave zeros, as when the size reaches the disk before the data.
+        if random.random() < 0.3:
+            file.truncate(random.randint(kept_size, written_size))
