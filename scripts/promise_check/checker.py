@@ -3,6 +3,7 @@
 Exits 1 if any check fails.
 """
 
+import argparse
 import bisect
 import json
 import math
@@ -800,9 +801,8 @@ class Checker:
         for event in self.events["earlier_results"]:
             for terms, location in event["rows"]:
                 finals, floor = self.final_results[terms[:3]], event["verified_height"]
-                current: list[Any] = ([result for result in finals if result[0] <= floor][-1:] or [()]) + [
-                    result for result in finals if result[0] > floor
-                ]
+                current: list[Any] = [result for result in finals if result[0] <= floor][-1:] or [None]
+                current += [result for result in finals if result[0] > floor]
                 allowed = [bool(result) and result[4].quarter_hour < terms[4] and result[:2] for result in current]
                 allowed += [False] * any(
                     item and item[0] == event["participant"]
@@ -1034,4 +1034,9 @@ def check_run(run_directory: Path, allowed_checks: list[str]) -> bool:
 
 
 if __name__ == "__main__":
-    sys.exit(0 if all(check_run(Path(path)) for path in sys.argv[1:]) else 1)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run_directories", nargs="+", type=Path)
+    parser.add_argument("--allow", action="append", default=[], metavar="CHECK", help="a check that may fail")
+    arguments = parser.parse_args()
+    verdicts = [check_run(path, arguments.allow) for path in arguments.run_directories]
+    sys.exit(not all(verdicts))
