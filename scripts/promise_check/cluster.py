@@ -179,7 +179,8 @@ class Cluster:
                 text = re.sub(rf"(?m)^{field} = .*\n", "", text).replace(
                     "[history]\n", f"[history]\n{field} = {value}\n"
                 )
-            config_file.write_text(text)
+            config_file.with_suffix(".new").write_text(text)
+            config_file.with_suffix(".new").replace(config_file)
             fault = [f"--fault={name}={self.faults[name]}"] if name in self.faults else []
             result = self.run_command(
                 "devnet start",

@@ -22,14 +22,13 @@ class Proxy:
         asyncio.run(self.follow_cluster())
 
     async def follow_cluster(self) -> None:
-        servers = {}
+        servers: dict[tuple[str, int], asyncio.Server] = {}
         while True:
-            for name in self.cluster.load_nodes():
+            for name in self.cluster.load_nodes().keys() - {name for name, _ in servers}:
                 for port in self.cluster.get_ports(name):
-                    if port not in servers:
-                        servers[port] = await asyncio.start_server(
-                            partial(self.serve_connection, port), "127.0.0.2", port
-                        )
+                    servers[name, port] = await asyncio.start_server(
+                        partial(self.serve_connection, port), "127.0.0.2", port
+                    )
             with contextlib.suppress(OSError, ValueError):
                 self.delays = json.loads((self.cluster.directory / "delays.json").read_bytes())
             await asyncio.sleep(0.2)
