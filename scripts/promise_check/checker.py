@@ -905,12 +905,27 @@ class Checker:
                 for terms, _ in groupby(terms for intent, terms in effective if intent != "withdraw")
             )
             self.expect_true(is_ordered, "gateway_order_of_calls", *details)
-            for call in sequence:
+            for index, call in enumerate(sequence):
+                later_operations = {later["operation"] for later in sequence[index + 1 :]}
+                is_explained = any(
+                    row[4] == call["status"] and row[0] > self.get_final_height(call["start"]) for row in confirmations
+                )
+                if call["status"] in ("superseded", "retracted"):
+                    is_explained = bool(later_operations - {"confirm"})
+                elif call["status"] == "conflict":
+                    is_explained |= any(
+                        result[4] != call["terms"] or result[3] == "withdrawn"
+                        for result in self.final_results[identity]
+                    )
+                elif call["status"] == "not_pending":
+                    is_explained = call["operation"] == "withdraw"
+                if call["status"] not in (*OPEN_STATUSES, *wire.FINAL_OUTCOMES, "cancelled"):
+                    self.expect_true(is_explained, "gateway_refusal_has_cause", index, *details)
                 self.check_gateway_result(call, call is sequence[-1], *details)
 
     def check_gateway_result(self, call: Json, is_last_call: bool, *details: Any) -> None:
         name, status, submission = call["participant"], call["status"], call["last"]
-        terms, finals = submission["terms"], self.final_results[submission["terms"][:3]]
+        terms, finals = Terms(*submission["terms"]), self.final_results[submission["terms"][:3]]
         height = self.get_final_height(submission["start"])
         own_terms = [
             item and item[0] == name and item[1] for item in self.list_item_versions(terms[:3], height - 6, math.inf)
@@ -935,6 +950,18 @@ class Checker:
                 "gateway_refusal_has_no_effect",
                 call["call_id"],
                 *details,
+            )
+        if is_last_call and call["operation"] == "replace" and status in ("mismatch", "pending"):
+            is_open = self.ledger.first_open <= terms.quarter_hour
+            is_overtaken = is_open and all(
+                item and item != terms and item.quarter_hour >= self.ledger.first_open for item in own_terms
+            )
+            is_refused = all(
+                item and item[0] == name
+                for item in self.list_item_versions(terms[:3], self.get_final_height(call["start"]), math.inf)
+            )
+            self.expect_true(
+                not (is_overtaken and is_refused), "gateway_replacement_takes_effect", call["call_id"], *details
             )
         if is_last_call and call["operation"] == "withdraw":
             self.expect_true(

@@ -12,9 +12,27 @@ class Disk:
     def __init__(self, name: str, data_directory: Path) -> None:
         self.state_directory, self.data_directory = Path(os.environ["DISK_STATE_ROOT"]) / name, data_directory
 
-    def set_faults(self, sync_delay_ms: int = 0, is_full: bool = False) -> None:
+    def set_faults(self, sync_delay_ms: int = 0, is_full: bool = False, fails_syncs: bool = False) -> None:
         with open(self.state_directory / "control", "r+b", buffering=0) as control_file:
-            control_file.write(struct.pack("<qq", sync_delay_ms, is_full))
+            control_file.write(struct.pack("<qqq", sync_delay_ms, is_full, fails_syncs))
+
+    def damage_files(self) -> list[str]:
+        """Alters, truncates or deletes a few random files, and returns their names. The process must be stopped."""
+        self.forget_writes()
+        paths = [path for path in self.data_directory.rglob("*") if path.is_file() and path.stat().st_size]
+        groups = {(path.parent, path.suffix): path for path in random.sample(paths, len(paths))}
+        paths = random.sample(list(groups.values()), min(len(groups), random.randint(1, 4)))
+        for path in paths:
+            offset = random.randrange(path.stat().st_size)
+            if random.random() < 0.2:
+                path.unlink()
+            elif random.random() < 0.2:
+                os.truncate(path, offset)
+            else:
+                with open(path, "r+b") as file:
+                    file.seek(offset)
+                    file.write(random.choice((os.urandom(1), bytes(512))))
+        return [str(path.relative_to(self.data_directory)) for path in paths]
 
     def forget_writes(self) -> None:
         """Makes the current files count as synced. The process must be stopped."""

@@ -97,11 +97,12 @@ class GatewayClient(HttpClient):
                 )
                 await self.start_gateway(name)
             elif self.cluster.has_gateway_faults and random.random() < 0.04:
-                disk.set_faults(sync_delay_ms=random.choice((0, 300, 5000)))
+                is_full, fails_syncs = random.random() < 0.2, random.random() < 0.2
+                disk.set_faults(random.choice((0, 300, 5000)), is_full, fails_syncs)
                 process.send_signal(random.choice((signal.SIGCONT, signal.SIGCONT, signal.SIGSTOP)))
                 await asyncio.sleep(random.choice((0.5, 2, 6)))
                 process.send_signal(signal.SIGCONT)
-                if random.random() < 0.7:
+                if process.poll() is not None or random.random() < 0.7:
                     process.kill()
                     process.wait()
                     disk.set_faults()

@@ -25,7 +25,7 @@
 
 // The file `control`, which disk.py writes while the process runs.
 struct disk_control {
-  int64_t sync_delay_ms, is_full;
+  int64_t sync_delay_ms, is_full, fails_syncs;
 };
 
 // Precedes the `length` overwritten bytes in the file `undo-INODE`.
@@ -161,6 +161,7 @@ int fsync(int descriptor) {
   if (!control || fstat(descriptor, &status)) return syscall(SYS_fsync, descriptor);
   usleep(1000);
   for (int64_t elapsed_ms = 0; elapsed_ms < control->sync_delay_ms; elapsed_ms += 10) usleep(10000);
+  if (control->fails_syncs) return errno = EIO, -1;
   pthread_mutex_lock(&mutex);
   if (S_ISDIR(status.st_mode)) record_entries(descriptor, status.st_ino);
   snprintf(name, sizeof name, "undo-%lu", status.st_ino);

@@ -300,14 +300,15 @@ def block_minority_disks(cluster: Cluster) -> None:
     wait_until_active(cluster, names)
 
 
-def fill_disks(cluster: Cluster) -> None:
-    """A node exits at its first failed write, and is started once more before the disk has space again."""
+def fail_disks(cluster: Cluster) -> None:
+    """Fills disks or fails their syncs. A node exits at the first error, and is started once during the fault."""
     members = cluster.list_members()
     names = random.choice((members, random.sample(members, len(members) // 2), choose_minority(cluster)))
     with cluster.declare_interval("outage"):
+        is_full = random.random() < 0.5
         for name in names:
-            cluster.get_disk(name).set_faults(is_full=True)
-        cluster.history.record_event("fault", action="full_disk", nodes=names)
+            cluster.get_disk(name).set_faults(is_full=is_full, fails_syncs=not is_full)
+        cluster.history.record_event("fault", action="full_disk" if is_full else "failed_sync", nodes=names)
         time.sleep(2)
         for name in names:
             if not cluster.is_running(cluster.load_nodes()[name]):
@@ -315,8 +316,38 @@ def fill_disks(cluster: Cluster) -> None:
         time.sleep(2)
         cluster.kill_nodes(names, may_have_exited=True)
         for name in names:
+            if random.random() < 0.5:
+                cluster.get_disk(name).drop_unsynced_writes()
             cluster.get_disk(name).set_faults()
         cluster.start_nodes(names)
+        wait_until_active(cluster, members)
+
+
+def damage_minority_disks(cluster: Cluster) -> None:
+    """An archive is spared, because its objects can be the only copy of a block."""
+    names = [name for name in choose_minority(cluster) if not name.startswith("archive")]
+    cluster.kill_nodes(names)
+    for name in names:
+        cluster.history.record_event(
+            "fault", action="damage", nodes=[name], files=cluster.get_disk(name).damage_files()
+        )
+    cluster.start_nodes(names)
+    wait_until_active(cluster, names)
+
+
+def change_nodes_with_disk_fault(cluster: Cluster) -> None:
+    """Cuts the power during the first seconds of the new epoch, in which some nodes' syncs are slow."""
+    names = random.sample(cluster.list_members(), 4)
+    with cluster.declare_interval("outage"):
+        for name in names:
+            cluster.get_disk(name).set_faults(sync_delay_ms=random.choice((100, 300)))
+        cluster.change_nodes(
+            rekey=random.choice([name for name in cluster.list_members() if not name.startswith("archive")])
+        )
+        cluster.cut_power(members := cluster.list_members())
+        for name in names:
+            cluster.get_disk(name).set_faults()
+        cluster.start_nodes(members)
         wait_until_active(cluster, members)
 
 
@@ -373,7 +404,7 @@ def restart_nodes_briefly(cluster: Cluster) -> None:
     time.sleep(4)
 
 
-DISK_FAULTS = [cut_power, cut_power, block_minority_disks, fill_disks]
+DISK_FAULTS = [cut_power, cut_power, block_minority_disks, fail_disks]
 MINORITY_FAULTS = [
     kill_minority,
     kill_minority,
@@ -398,6 +429,14 @@ def choose_byzantine_modes() -> dict[str, str]:
 SCHEDULES: dict[str, Json] = {
     "short": {"faults": [restart_nodes_briefly], "history_settings": SNAPSHOTS, "is_unprivileged": True},
     "disks": {"faults": DISK_FAULTS, "history_settings": SNAPSHOTS, "is_unprivileged": True},
+    "disks-epochs": {
+        "faults": [change_nodes_with_disk_fault, change_nodes_without_minority, cut_power],
+        "history_settings": SNAPSHOTS,
+    },
+    "damage": {
+        "faults": [damage_minority_disks] * 4 + [kill_minority],
+        "history_settings": SNAPSHOTS | {"segment_bytes": 262144},
+    },
     "disks-pruning": {
         "faults": [*DISK_FAULTS, kill_minority, change_nodes],
         "history_settings": PRUNING,
