@@ -60,10 +60,10 @@ class GatewayClient(HttpClient):
     async def start_gateway(self, name: str) -> None:
         directory = self.cluster.directory / "gateways" / f"gateway-{name}"
         if name not in self.processes:
-            directory.mkdir(parents=True, exist_ok=True)
-            for file_name in ("genesis.json", "trust.json"):
-                with contextlib.suppress(FileNotFoundError):
-                    shutil.copy(self.cluster.directory / file_name, directory)
+            directory.mkdir(parents=True)
+            shutil.copy(self.cluster.directory / "genesis.json", directory)
+        # A power loss must not undo writes to a trust file that other processes share.
+        environment = os.environ | {"XDG_STATE_HOME": str(directory)}
         # The process id keeps the addresses of concurrent runs apart.
         address = f"127.{1 + GATEWAY_PARTIES.index(name)}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}:8400"
         words = [
@@ -76,7 +76,7 @@ class GatewayClient(HttpClient):
         ]
         words += ["--key", str(self.cluster.get_key_file(name)), "--as", name, "--listen", address]
         with open(self.cluster.directory / "logs" / f"{directory.name}.log", "a") as log_file:
-            self.processes[name] = subprocess.Popen(words, stdout=log_file, stderr=log_file)
+            self.processes[name] = subprocess.Popen(words, stdout=log_file, stderr=log_file, env=environment)
         self.nodes[name] = {"api_url": f"http://{address}", "directory": directory}
         self.record_event("gateway_start", participant=name)
         while name not in self.tokens and self.processes[name].poll() is None:

@@ -10,6 +10,7 @@ import struct
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
@@ -62,6 +63,19 @@ def start_clients(cluster: Cluster, stop_event: Event, has_gateways: bool = True
     return processes
 
 
+def kill_with_children(process: multiprocessing.Process) -> None:
+    if not process.is_alive():
+        return
+    assert process.pid
+    os.kill(process.pid, signal.SIGSTOP)
+    children = [
+        int(pid) for path in Path(f"/proc/{process.pid}/task").glob("*/children") for pid in path.read_text().split()
+    ]
+    for pid in (*children, process.pid):
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+
+
 def restore_under_load(cluster: Cluster, processes: list[multiprocessing.Process], run_directory: Path) -> None:
     """Takes backups, advances the chain by hours, and restores it. Some nodes keep the abandoned blocks."""
     names = cluster.list_members()
@@ -79,15 +93,7 @@ def restore_under_load(cluster: Cluster, processes: list[multiprocessing.Process
         )
         cluster.kill_nodes(names)
     for process in processes:
-        assert process.pid
-        os.kill(process.pid, signal.SIGSTOP)
-        children = [
-            int(pid)
-            for path in Path(f"/proc/{process.pid}/task").glob("*/children")
-            for pid in path.read_text().split()
-        ]
-        for pid in (*children, process.pid):
-            os.kill(pid, signal.SIGKILL)
+        kill_with_children(process)
     cluster.earlier_terms = list(
         {
             terms
@@ -185,8 +191,8 @@ def record_run(arguments: argparse.Namespace, run_directory: Path) -> None:
         if not stop_event.is_set():
             stop_event.set()
             time.sleep(9)
-        for process in processes:
-            process.kill()
+        for process in (*processes, proxy):
+            kill_with_children(process)
         if bench:
             bench.kill()
         cluster.run_command("devnet down", check=False)
@@ -209,6 +215,7 @@ def preload_library(run_directory: Path) -> None:
             CLOCK_OFFSET_FILE=str(run_directory / "clock_offset"),
             LD_PRELOAD=str(library),
         )
+        os.environ["XDG_STATE_HOME"] = str(run_directory / "state")
         os.execv(sys.executable, [sys.executable, *sys.argv])
 
 
