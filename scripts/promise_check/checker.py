@@ -88,7 +88,7 @@ class Checker:
             if not restore
             or "CHECK_ABANDONED" in os.environ
             or event["time"] >= restore["time"]
-            or event["kind"] == "proposal"
+            or event["kind"] in ("proposal", "gateway_call", "gateway_attempt")
         ]
         for event in sorted(map(convert_to_tuples, events), key=lambda event: event["time"]):
             event |= {
@@ -890,6 +890,11 @@ class Checker:
                 len(later_statuses | set(statuses) - set(OPEN_STATUSES)) <= 1, "gateway_one_result", submissions
             )
             calls[call["participant"], call["terms"][:3]].append(call | {"status": last["status"], "last": last})
+        # The gateway may have accepted a call whose client was killed before the answer.
+        answered_ids = {call["call_id"] for call in self.events["gateway_call"]}
+        for attempt in self.events["gateway_attempt"]:
+            if attempt["call_id"] not in answered_ids:
+                calls.pop((attempt["participant"], attempt["terms"][:3]), None)
         for (name, identity), sequence in calls.items():
             confirmations = [row for row in self.confirmations[identity] if row[1] == name]
             details = (
@@ -919,9 +924,16 @@ class Checker:
                     )
                 elif call["status"] == "not_pending":
                     is_explained = call["operation"] == "withdraw"
-                if call["status"] not in (*OPEN_STATUSES, *wire.FINAL_OUTCOMES, "cancelled"):
+                is_current = all(restore["time"] < call["start"] for restore in self.events["network_restore"])
+                if is_current and call["status"] not in (*OPEN_STATUSES, *wire.FINAL_OUTCOMES, "cancelled"):
                     self.expect_true(is_explained, "gateway_refusal_has_cause", index, *details)
-                self.check_gateway_result(call, call is sequence[-1], *details)
+                # A refusal does not end another submission of the same terms.
+                has_twin = any(
+                    other["last"]["terms"] == call["terms"] and other["status"] in ("pending", "settled", "cancelled")
+                    for other in sequence[:index]
+                )
+                is_decisive = call is sequence[-1] and (call["operation"] == "withdraw" or not has_twin)
+                self.check_gateway_result(call, is_decisive, *details)
 
     def check_gateway_result(self, call: Json, is_last_call: bool, *details: Any) -> None:
         name, status, submission = call["participant"], call["status"], call["last"]

@@ -39,7 +39,7 @@ class GatewayClient(HttpClient):
         self.accepted_calls: list[tuple[Json, int]] = []
         self.sent_terms: list[Terms] = []
         self.locks: dict[wire.Identity, asyncio.Lock] = {}
-        self.call_ids = itertools.count()
+        self.call_ids = itertools.count(10**6 * bool(self.cluster.restore_epoch))
         try:
             for name in GATEWAY_PARTIES:
                 await self.start_gateway(name)
@@ -59,11 +59,16 @@ class GatewayClient(HttpClient):
 
     async def start_gateway(self, name: str) -> None:
         directory = self.cluster.directory / "gateways" / f"gateway-{name}"
-        if name not in self.processes:
+        if not directory.exists():
             directory.mkdir(parents=True)
             shutil.copy(self.cluster.directory / "genesis.json", directory)
         # A power loss must not undo writes to a trust file that other processes share.
         environment = os.environ | {"XDG_STATE_HOME": str(directory)}
+        if self.cluster.restore_epoch and name not in self.processes:
+            words = [self.cluster.binary, "trust", "import", "--genesis", str(directory / "genesis.json")]
+            subprocess.run(
+                [*words, str(self.cluster.directory / "trust.json")], env=environment, check=True, capture_output=True
+            )
         # The process id keeps the addresses of concurrent runs apart.
         address = f"127.{1 + GATEWAY_PARTIES.index(name)}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}:8400"
         words = [
@@ -113,7 +118,7 @@ class GatewayClient(HttpClient):
                 disk.set_faults()
 
     async def send_calls(self, index: int) -> None:
-        terms = create_terms(f"G-{index}", GATEWAY_PARTIES)
+        terms = create_terms(f"G-{self.cluster.restore_epoch}-{index}", GATEWAY_PARTIES)
         if self.sent_terms and random.random() < 0.3:
             earlier = random.choice(self.sent_terms[-random.choice((20, 10**6)) :])
             terms = random.choice((earlier, earlier, earlier._replace(quarter_hour=terms.quarter_hour)))
@@ -127,6 +132,7 @@ class GatewayClient(HttpClient):
                     "call_id": next(self.call_ids),
                     "start": time.monotonic(),
                 }
+                self.record_event("gateway_attempt", **call)
                 deadline = time.monotonic() + 120
                 while (fields := await self.send_call(call))["code"] == "unreachable" or fields.get(
                     "http_status", 0

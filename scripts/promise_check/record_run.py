@@ -49,15 +49,14 @@ def start_bench(cluster: Cluster, arguments: argparse.Namespace, run_directory: 
         return subprocess.Popen(list(map(str, words)), stdout=log_file, stderr=log_file)
 
 
-def start_clients(cluster: Cluster, stop_event: Event, has_gateways: bool = True) -> list[multiprocessing.Process]:
+def start_clients(cluster: Cluster, stop_event: Event) -> list[multiprocessing.Process]:
     functions = [recorder.run_python_clients, recorder.run_commands, recorder.run_overlapping_calls]
     processes = [multiprocessing.Process(target=function, args=(cluster, stop_event)) for function in functions]
     processes += [
         multiprocessing.Process(target=kind(cluster, stop_event).run_client)
         for kind in (recorder.Poller, recorder.Trader)
     ]
-    if has_gateways:
-        processes.append(multiprocessing.Process(target=GatewayClient(cluster, stop_event).run_client))
+    processes.append(multiprocessing.Process(target=GatewayClient(cluster, stop_event).run_client))
     for process in processes:
         process.start()
     return processes
@@ -152,7 +151,7 @@ def record_run(arguments: argparse.Namespace, run_directory: Path) -> None:
         )
         if schedule.get("has_restore"):
             # An event whose waiters were killed cannot be set, so these clients have their own.
-            processes = start_clients(cluster, multiprocessing.Event(), has_gateways=False)
+            processes = start_clients(cluster, multiprocessing.Event())
             restore_under_load(cluster, processes, run_directory)
         processes = start_clients(cluster, stop_event)
         bench, deadline = start_bench(cluster, arguments, run_directory), time.monotonic() + arguments.duration_s
