@@ -19,7 +19,7 @@ import wire
 from cluster import Cluster, History, enter_network_namespace
 from gateway_client import GatewayClient
 from proxy import Proxy
-from schedules import SCHEDULES, wait_until_active
+from schedules import SCHEDULES, choose_minority, wait_until_active
 
 
 def start_bench(cluster: Cluster, arguments: argparse.Namespace, run_directory: Path) -> subprocess.Popen[bytes]:
@@ -162,6 +162,14 @@ def record_run(arguments: argparse.Namespace, run_directory: Path) -> None:
             # An event whose waiters were killed cannot be set, so these clients have their own.
             processes = start_clients(cluster, multiprocessing.Event())
             restore_under_load(cluster, processes, run_directory)
+        # These nodes stay stopped until the clients have ended, so no result may depend on their return.
+        absent_nodes = (
+            sorted({*choose_minority(cluster)} - {"archive-1"} | {*cluster.list_members("archive")[:1]})
+            if "stop_signal" in schedule
+            else []
+        )
+        cluster.send_signal(schedule.get("stop_signal", signal.SIGKILL), absent_nodes)
+        cluster.removed_nodes.update(absent_nodes)
         processes = start_clients(cluster, stop_event)
         bench, deadline = start_bench(cluster, arguments, run_directory), time.monotonic() + arguments.duration_s
         time.sleep(4)
@@ -175,6 +183,9 @@ def record_run(arguments: argparse.Namespace, run_directory: Path) -> None:
             if process.exitcode != 0:
                 history.record_event("recorder_error", error=f"{process.name} has exit code {process.exitcode}")
         bench.wait(60)
+        cluster.kill_nodes(absent_nodes, may_have_exited=True)
+        cluster.removed_nodes.difference_update(absent_nodes)
+        cluster.start_nodes(absent_nodes)
         recorder.Auditor(cluster, stop_event).run_client()
         cluster.run_command("audit export", "--as", "auditor", "--output", run_directory / "chain.export")
         for command, *paths in (

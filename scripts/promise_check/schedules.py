@@ -49,6 +49,10 @@ def wait_random_duration() -> None:
     time.sleep(random.choice((0.3, 1, 3, 7, 10)))
 
 
+def wait_without_fault(cluster: Cluster) -> None:
+    time.sleep(10)
+
+
 def inject_nothing(cluster: Cluster) -> None:
     with cluster.declare_interval("filled_slots"), cluster.declare_interval("primary_slots"):
         time.sleep(5)
@@ -404,6 +408,7 @@ def restart_nodes_briefly(cluster: Cluster) -> None:
     time.sleep(4)
 
 
+DEGRADED_FAULTS = [wait_without_fault, wait_without_fault, cut_power, advance_running_clocks]
 DISK_FAULTS = [cut_power, cut_power, block_minority_disks, fail_disks]
 MINORITY_FAULTS = [
     kill_minority,
@@ -429,6 +434,9 @@ def choose_byzantine_modes() -> dict[str, str]:
 SCHEDULES: dict[str, Json] = {
     "short": {"faults": [restart_nodes_briefly], "history_settings": SNAPSHOTS, "is_unprivileged": True},
     "disks": {"faults": DISK_FAULTS, "history_settings": SNAPSHOTS, "is_unprivileged": True},
+    "degraded": {"faults": DEGRADED_FAULTS, "stop_signal": signal.SIGKILL, "archive_count": 2},
+    "degraded-silent": {"faults": DEGRADED_FAULTS, "stop_signal": signal.SIGSTOP, "archive_count": 2},
+    "degraded-without-archives": {"faults": DEGRADED_FAULTS, "stop_signal": signal.SIGSTOP},
     "disks-epochs": {
         "faults": [change_nodes_with_disk_fault, change_nodes_without_minority, cut_power],
         "history_settings": SNAPSHOTS,
