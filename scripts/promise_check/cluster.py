@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import re
 import shutil
 import signal
@@ -104,11 +105,22 @@ class Cluster:
             "fault", action="delay", ports=ports, max_delay_s=max_delay_s, probability=probability
         )
 
-    def cut_power(self, names: list[str]) -> None:
-        self.kill_nodes(names)
+    def cut_power(self, names: list[str], may_have_exited: bool = False) -> None:
+        self.kill_nodes(names, may_have_exited=may_have_exited)
         for name in names:
             self.get_disk(name).drop_unsynced_writes()
         self.history.record_event("fault", action="power_loss", nodes=names)
+
+    def interrupt_starts(self, names: list[str], repetition_count: int) -> None:
+        """Starts the stopped nodes repeatedly, and cuts the power of each at a random one of its first syncs."""
+        for _ in range(repetition_count):
+            for name in names:
+                self.get_disk(name).set_faults(fatal_sync=random.randint(1, random.choice((10, 40))))
+            self.start_nodes(names, may_exit=True)
+            time.sleep(random.choice((0.3, 1, 2)))
+            self.cut_power(names, may_have_exited=True)
+        for name in names:
+            self.get_disk(name).set_faults()
 
     def schedule_release(self) -> None:
         """Stages `binary` for every node, and submits the transaction that activates its release."""
@@ -169,7 +181,7 @@ class Cluster:
         (offset_file := self.directory / f"{name}.clock_offset").write_bytes(struct.pack("<q", offset_s + skew_s))
         return os.environ | {"CLOCK_OFFSET_FILE": str(offset_file)}
 
-    def start_nodes(self, names: list[str], skew_s: int = 0) -> None:
+    def start_nodes(self, names: list[str], skew_s: int = 0, may_exit: bool = False) -> None:
         for name in names:
             environment = self.create_skewed_environment(name, skew_s) if skew_s else None
             config_file = Path(self.load_nodes()[name]["config_file"])
@@ -192,7 +204,7 @@ class Cluster:
                 check=False,
                 environment=environment,
             )
-            if result.returncode:
+            if result.returncode and not may_exit:
                 self.history.record_event("unexpected_exit", name=name, log_tail=result.stderr[-600:])
         self.history.record_event("fault", action="start", nodes=names)
 

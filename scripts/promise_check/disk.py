@@ -12,9 +12,12 @@ class Disk:
     def __init__(self, name: str, data_directory: Path) -> None:
         self.state_directory, self.data_directory = Path(os.environ["DISK_STATE_ROOT"]) / name, data_directory
 
-    def set_faults(self, sync_delay_ms: int = 0, is_full: bool = False, fails_syncs: bool = False) -> None:
+    def set_faults(
+        self, sync_delay_ms: int = 0, is_full: bool = False, fails_syncs: bool = False, fatal_sync: int = 0
+    ) -> None:
+        """A positive `fatal_sync` kills the process instead of that sync, counted from this call."""
         with open(self.state_directory / "control", "r+b", buffering=0) as control_file:
-            control_file.write(struct.pack("<qqq", sync_delay_ms, is_full, fails_syncs))
+            control_file.write(struct.pack("<qqqq", sync_delay_ms, is_full, fails_syncs, fatal_sync))
 
     def damage_files(self) -> list[str]:
         """Alters, truncates or deletes a few random files, and returns their names. The process must be stopped."""

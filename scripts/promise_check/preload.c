@@ -12,6 +12,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -25,7 +26,7 @@
 
 // The file `control`, which disk.py writes while the process runs.
 struct disk_control {
-  int64_t sync_delay_ms, is_full, fails_syncs;
+  int64_t sync_delay_ms, is_full, fails_syncs, remaining_sync_count;
 };
 
 // Precedes the `length` overwritten bytes in the file `undo-INODE`.
@@ -48,7 +49,7 @@ static void open_disk_state(const char *root, const char *argument) {
   state_directory = open(path, O_RDONLY | O_CLOEXEC);
   int descriptor = openat(state_directory, "control", O_RDWR | O_CREAT, 0600);
   if (syscall(SYS_ftruncate, descriptor, sizeof *control)) abort();
-  control = mmap(0, sizeof *control, PROT_READ, MAP_SHARED, descriptor, 0);
+  control = mmap(0, sizeof *control, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
   close(descriptor);
 }
 
@@ -159,6 +160,7 @@ int fsync(int descriptor) {
   char name[64];
   struct stat status;
   if (!control || fstat(descriptor, &status)) return syscall(SYS_fsync, descriptor);
+  if (control->remaining_sync_count && !--control->remaining_sync_count) raise(SIGKILL);
   usleep(1000);
   for (int64_t elapsed_ms = 0; elapsed_ms < control->sync_delay_ms; elapsed_ms += 10) usleep(10000);
   if (control->fails_syncs) return errno = EIO, -1;

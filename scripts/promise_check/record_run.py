@@ -108,14 +108,7 @@ def restore_under_load(cluster: Cluster, processes: list[multiprocessing.Process
     shutil.rmtree(cluster.directory / "backups")
     cluster.history.record_event("network_restore", restore=restore, lost_nodes=lost_nodes)
     # Power losses interrupt the first starts, in which the nodes move their abandoned blocks.
-    for _ in range(random.choice((0, 3, 6))):
-        for name in names:
-            cluster.get_disk(name).set_faults(sync_delay_ms=random.choice((30, 100, 200)))
-        cluster.start_nodes(names)
-        time.sleep(random.random())
-        cluster.cut_power(names)
-    for name in names:
-        cluster.get_disk(name).set_faults()
+    cluster.interrupt_starts(names, random.choice((1, 3, 5)))
     cluster.start_nodes(names)
     wait_until_active(cluster, names)
 

@@ -293,6 +293,31 @@ def cut_power(cluster: Cluster) -> None:
         wait_until_active(cluster, members)
 
 
+def cut_power_at_syncs(cluster: Cluster) -> None:
+    """Cuts the power of each node at a random sync, and again during its starts."""
+    members = cluster.list_members()
+    with cluster.declare_interval("outage"):
+        for name in members:
+            cluster.get_disk(name).set_faults(fatal_sync=random.randint(1, 30))
+        time.sleep(2)
+        cluster.cut_power(members, may_have_exited=True)
+        cluster.interrupt_starts(members, random.randrange(3))
+        cluster.start_nodes(members)
+        wait_until_active(cluster, members)
+
+
+def interrupt_minority_recovery(cluster: Cluster) -> None:
+    """Cuts the power of nodes that catch up from old or empty disks."""
+    names = choose_minority(cluster)
+    cluster.kill_nodes(names)
+    for name in names:
+        has_backup = (cluster.directory / "backups" / name).exists()
+        random.choice([cluster.erase_disk, cluster.restore_disk if has_backup else cluster.back_up_disk])(name)
+    cluster.interrupt_starts(names, 4)
+    cluster.start_nodes(names)
+    wait_until_active(cluster, names)
+
+
 def block_minority_disks(cluster: Cluster) -> None:
     names = choose_minority(cluster)
     for name in names:
@@ -351,6 +376,7 @@ def change_nodes_with_disk_fault(cluster: Cluster) -> None:
         cluster.cut_power(members := cluster.list_members())
         for name in names:
             cluster.get_disk(name).set_faults()
+        cluster.interrupt_starts(members, random.randrange(2))
         cluster.start_nodes(members)
         wait_until_active(cluster, members)
 
@@ -386,7 +412,9 @@ def switch_release(cluster: Cluster) -> None:
         with cluster.declare_interval("outage"):
             cluster.schedule_release()
             time.sleep(random.uniform(0, 3))
-            random.choice((cut_power, cut_power, kill_minority, pause_minority, remove_quorum))(cluster)
+            random.choice(
+                (cut_power, cut_power_at_syncs, cut_power_at_syncs, kill_minority, pause_minority, remove_quorum)
+            )(cluster)
             time.sleep(5)
             wait_until_active(cluster, cluster.list_members())
 
@@ -409,7 +437,7 @@ def restart_nodes_briefly(cluster: Cluster) -> None:
 
 
 DEGRADED_FAULTS = [wait_without_fault, wait_without_fault, cut_power, advance_running_clocks]
-DISK_FAULTS = [cut_power, cut_power, block_minority_disks, fail_disks]
+DISK_FAULTS = [cut_power, cut_power_at_syncs, interrupt_minority_recovery, block_minority_disks, fail_disks]
 MINORITY_FAULTS = [
     kill_minority,
     kill_minority,
@@ -437,6 +465,11 @@ SCHEDULES: dict[str, Json] = {
     "degraded": {"faults": DEGRADED_FAULTS, "stop_signal": signal.SIGKILL, "archive_count": 2},
     "degraded-silent": {"faults": DEGRADED_FAULTS, "stop_signal": signal.SIGSTOP, "archive_count": 2},
     "degraded-without-archives": {"faults": DEGRADED_FAULTS, "stop_signal": signal.SIGSTOP},
+    "crash-points": {
+        "faults": [cut_power_at_syncs, interrupt_minority_recovery, change_nodes_with_disk_fault],
+        "history_settings": PRUNING,
+        "archive_count": 2,
+    },
     "disks-epochs": {
         "faults": [change_nodes_with_disk_fault, change_nodes_without_minority, cut_power],
         "history_settings": SNAPSHOTS,
