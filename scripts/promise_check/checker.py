@@ -492,6 +492,11 @@ class Checker:
             )
         for event in self.events["block"]:
             self.check_block_id(event["block_height"], event["block_id"], event)
+        for earlier, event in pairwise(self.events["trust_file"]):
+            self.check_block_id(event["height"], event["block_id"], event)
+            self.expect_true(event["height"] >= earlier["height"], "trust_file_height_rises", earlier, event)
+            is_current = event["height"] >= self.get_final_height(event["time"] - 10)
+            self.expect_true(is_current or self.is_in_outage(event, 15), "trust_file_is_current", event)
         for event in self.events["offline_check"]:
             self.expect_true(event["exit_status"] == 0, "offline_verification", event)
         self.figures |= {
@@ -1036,8 +1041,15 @@ class Checker:
                 "error_format",
                 event,
             )
+        # The lookup of an unknown trade needs every archive.
+        lacks_archive = any("archive-0" in event["nodes"] for event in self.events["absence"])
         for event in self.events["client_error"]:
-            self.expect_true(self.is_in_outage(event) and event.get("is_documented", True), "client_error", event)
+            is_expected = (
+                self.is_in_outage(event)
+                or event.get("has_disk_fault")
+                or (lacks_archive and ("/v1/trades/" in event["error"]))
+            )
+            self.expect_true(is_expected and event.get("is_documented", True), "client_error", event)
         for kind, check_name in (
             ("unexpected_exit", "unexpected_exit"),
             ("node_not_recovered", "node_recovers"),

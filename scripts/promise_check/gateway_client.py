@@ -98,7 +98,12 @@ class GatewayClient(HttpClient):
             if process.poll() is not None:
                 log_tail = (self.cluster.directory / "logs" / f"{directory.name}.log").read_text()[-600:]
                 self.record_event(
-                    "client_error", source="gateway", operation="start", start=time.monotonic() - 10, error=log_tail
+                    "client_error",
+                    source="gateway",
+                    operation="start",
+                    has_disk_fault="disk" in log_tail,
+                    start=time.monotonic() - 10,
+                    error=log_tail,
                 )
                 await self.start_gateway(name)
             elif self.cluster.has_gateway_faults and random.random() < 0.04:
@@ -137,6 +142,9 @@ class GatewayClient(HttpClient):
                 while (fields := await self.send_call(call))["code"] == "unreachable" or fields.get(
                     "http_status", 0
                 ) >= 429:
+                    # The withdrawal of an unknown trade needs every archive. The identity gets no further call.
+                    if operation == "withdraw" and "archive-0" in self.cluster.removed_nodes:
+                        return
                     if time.monotonic() > deadline:
                         return self.record_event("node_not_recovered", **fields)
                     await asyncio.sleep(0.5)

@@ -163,6 +163,7 @@ def record_run(arguments: argparse.Namespace, run_directory: Path) -> None:
         )
         cluster.send_signal(schedule.get("stop_signal", signal.SIGKILL), absent_nodes)
         cluster.removed_nodes.update(absent_nodes)
+        history.record_event("absence", nodes=absent_nodes)
         processes = start_clients(cluster, stop_event)
         bench, deadline = start_bench(cluster, arguments, run_directory), time.monotonic() + arguments.duration_s
         time.sleep(4)

@@ -213,6 +213,9 @@ class Poller(HttpClient):
             for node in self.nodes.keys() - polled_nodes:
                 polled_nodes.add(node)
                 self.spawn_task(self.poll_node(node))
+            trust_file = self.cluster.directory / "trust.json"
+            if block := trust_file.exists() and json.loads(trust_file.read_bytes())["latest_block"]:
+                self.record_event("trust_file", start=time.monotonic(), height=block["height"], block_id=block["id"])
             await asyncio.sleep(0.25)
 
     async def poll_node(self, node: str) -> None:

@@ -436,7 +436,7 @@ def restart_nodes_briefly(cluster: Cluster) -> None:
     time.sleep(4)
 
 
-DEGRADED_FAULTS = [wait_without_fault, wait_without_fault, cut_power, advance_running_clocks]
+DEGRADED_FAULTS = [wait_without_fault, wait_without_fault, cut_power]
 DISK_FAULTS = [cut_power, cut_power_at_syncs, interrupt_minority_recovery, block_minority_disks, fail_disks]
 MINORITY_FAULTS = [
     kill_minority,
@@ -464,7 +464,7 @@ SCHEDULES: dict[str, Json] = {
     "disks": {"faults": DISK_FAULTS, "history_settings": SNAPSHOTS, "is_unprivileged": True},
     "degraded": {"faults": DEGRADED_FAULTS, "stop_signal": signal.SIGKILL, "archive_count": 2},
     "degraded-silent": {"faults": DEGRADED_FAULTS, "stop_signal": signal.SIGSTOP, "archive_count": 2},
-    "degraded-without-archives": {"faults": DEGRADED_FAULTS, "stop_signal": signal.SIGSTOP},
+    "degraded-without-archives": {"faults": [*DEGRADED_FAULTS, advance_running_clocks], "stop_signal": signal.SIGSTOP},
     "crash-points": {
         "faults": [cut_power_at_syncs, interrupt_minority_recovery, change_nodes_with_disk_fault],
         "history_settings": PRUNING,
