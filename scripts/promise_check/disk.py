@@ -46,6 +46,7 @@ class Disk:
         """Undoes the last unsynced writes of each file, and of some directories. The process must be stopped."""
         for undo_path in self.state_directory.glob("undo-*"):
             undo_writes(undo_path.with_name(undo_path.name.replace("undo", "dirty")), undo_path.read_bytes())
+        entries: list[tuple[Path, Path]] = []
         for entries_path in self.state_directory.glob("entries-*"):
             directory_name, *lines = entries_path.read_text().splitlines()
             directory = Path(directory_name)
@@ -54,7 +55,13 @@ class Disk:
                 for path in filter(Path.is_file, list(directory.iterdir())):
                     path.unlink()
                 for link_name, name in (line.split(" ", 1) for line in lines):
-                    os.link(self.state_directory / link_name, directory / name)
+                    entries.append((self.state_directory / link_name, directory / name))
+        # A rename between directories is atomic, so no file returns under a second name.
+        inodes = {path.stat().st_ino for path in self.data_directory.rglob("*")}
+        for link, path in entries:
+            if link.stat().st_ino not in inodes:
+                inodes.add(link.stat().st_ino)
+                os.link(link, path)
         self.forget_writes()
 
 
