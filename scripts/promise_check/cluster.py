@@ -58,6 +58,7 @@ class Cluster:
         self.history = history
         # The binary that starts the nodes. It differs from `binary` in a run with an upgrade.
         self.installed_binary, self.is_upgraded = self.binary, False
+        self.client_binary = self.binary
         self.faults: dict[str, str] = {}
         self.history_settings: dict[str, int] = {}
         self.burst_size = 0
@@ -73,7 +74,14 @@ class Cluster:
         environment: dict[str, str] | None = None,
     ) -> subprocess.CompletedProcess[str]:
         group_id = group_id if has_network_namespace() else None
-        binary = self.installed_binary if command.startswith("devnet") else self.binary
+        is_member_command = "--as" in arguments and not command.startswith("audit")
+        binary = (
+            self.installed_binary
+            if command.startswith("devnet")
+            else self.client_binary
+            if is_member_command
+            else self.binary
+        )
         words = [binary, *command.split(), "--dir", str(self.directory), *map(str, arguments)]
         result = subprocess.run(words, capture_output=True, text=True, check=False, group=group_id, env=environment)
         if check and result.returncode:

@@ -65,14 +65,14 @@ class GatewayClient(HttpClient):
         # A power loss must not undo writes to a trust file that other processes share.
         environment = os.environ | {"XDG_STATE_HOME": str(directory)}
         if self.cluster.restore_epoch and name not in self.processes:
-            words = [self.cluster.binary, "trust", "import", "--genesis", str(directory / "genesis.json")]
+            words = [self.cluster.client_binary, "trust", "import", "--genesis", str(directory / "genesis.json")]
             subprocess.run(
                 [*words, str(self.cluster.directory / "trust.json")], env=environment, check=True, capture_output=True
             )
         # The process id keeps the addresses of concurrent runs apart.
         address = f"127.{1 + GATEWAY_PARTIES.index(name)}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}:8400"
         words = [
-            self.cluster.binary,
+            self.cluster.client_binary,
             "gateway",
             "--data-dir",
             str(directory),

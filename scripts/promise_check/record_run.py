@@ -118,6 +118,7 @@ def record_run(arguments: argparse.Namespace, run_directory: Path) -> None:
     schedule, history = SCHEDULES[arguments.schedule], History(run_directory / "history.jsonl")
     cluster = Cluster(arguments.binary, run_directory / "net", history)
     cluster.installed_binary = os.path.abspath(arguments.old_binary or arguments.binary)
+    cluster.client_binary = os.path.abspath(arguments.client_binary or arguments.binary)
     cluster.burst_size, cluster.has_gateway_faults = arguments.burst_size, arguments.schedule != "short"
     stop_event, bench, proxy = (
         multiprocessing.Event(),
@@ -242,6 +243,7 @@ if __name__ == "__main__":
         "--participants", type=int, default=len(recorder.PARTICIPANTS), help="thousands lower the limit on tombstones"
     )
     parser.add_argument("--old-binary", help="the release from which the schedule `upgrade` starts")
+    parser.add_argument("--client-binary", help="another release for the members' commands and gateways")
     parser.add_argument("--burst-size", type=int, default=0, help="adds bursts of this many pending confirmations")
     parser.add_argument("--rate", type=int, default=300)
     parser.add_argument("--duration-s", type=int, default=90)

@@ -1087,7 +1087,7 @@ def run_commands(cluster: Cluster, stop_event: Event) -> None:
                 record_event("account", **fields, code="ok", height=body["height"], **details)
 
     def follow_command(command: str, name: str) -> None:
-        words = [cluster.binary, command, "--dir", str(cluster.directory), "--as", name, "--follow"]
+        words = [cluster.client_binary, command, "--dir", str(cluster.directory), "--as", name, "--follow"]
         with open(cluster.directory / "logs" / f"{command}.log", "w") as log_file:
             follower = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log_file, text=True)
 
