@@ -185,7 +185,7 @@ def record_run(arguments: argparse.Namespace, run_directory: Path) -> None:
         cluster.run_command("audit export", "--as", "auditor", "--output", run_directory / "chain.export")
         for command, *paths in (
             ("audit replay", run_directory / "chain.export"),
-            ("verify", *(cluster.directory / "receipts").iterdir()),
+            ("verify", *{path.parent for path in cluster.directory.glob("receipts/*/*.json")}),
         ):
             result = subprocess.run(
                 [
