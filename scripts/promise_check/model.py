@@ -66,6 +66,8 @@ class Ledger:
         # The first expiry of the pending terms, and that of the latest replacement.
         self.first_expiries: dict[Identity, int] = {}
         self.replacement_expiries: dict[Identity, int] = {}
+        # The first expiry of the latest replacement that got `mismatch` against the other party.
+        self.refusal_expiries: dict[Identity, int] = {}
         self.retained_deliveries: dict[Identity, int] = {}
         self.latest_deliveries: dict[Identity, int] = {}
         # Each is [is_active, replace_refusal, signer], where replace_refusal is `never`, `always` or `next`.
@@ -179,6 +181,8 @@ class Ledger:
         self.applied_transactions = []
         for index, (batch, action) in enumerate(zip(wrappers, actions, strict=False)):
             self.row_outcomes, self.transaction_signer, nonce = [], batch["signer"], batch["transaction"]["nonce"]
+            if self.rules_version >= 5 and nonce in proposals:
+                self.transaction_signer = min(proposals[nonce]["public_keys"].keys() - {action.get("confirmed_by")})
             outcome = outcomes[index] or self.execute_action(action) or "applied"
             self.transaction_results[nonce] = (
                 self.height,
@@ -212,6 +216,7 @@ class Ledger:
             self.remove_pending(identity)
             self.refused_terms.pop(identity, None)
             self.replacement_expiries.pop(identity, None)
+            self.refusal_expiries.pop(identity, None)
             for other, tombstone in list(self.tombstones.get(identity, {}).items()):
                 if tombstone[1] == "next":
                     tombstone[1] = "always"
@@ -249,6 +254,9 @@ class Ledger:
         )
         return not self.overflowed_signers.isdisjoint((signer, *terms[:2])) and min(heights) < self.height
 
+    def has_later_refusal(self, batch: Json, identity: Identity) -> bool:
+        return bool(batch["first_expiry"] < self.refusal_expiries.get(identity, 0))
+
     def execute_confirmation(self, batch: Json, terms: Terms) -> str | Json:
         signer, intent, identity = batch["signer"], batch["intent"], terms[:3]
         outcome = self.decide_outcome(batch, terms)
@@ -273,7 +281,14 @@ class Ledger:
             return outcome
         if outcome == "settled":
             self.settle_trade(terms)
-        if outcome == "mismatch" and signer in terms[:2] and submitter != signer:
+        if (
+            outcome == "mismatch"
+            and signer in terms[:2]
+            and submitter != signer
+            and not self.has_later_refusal(batch, identity)
+        ):
+            if intent == "replace" and self.rules_version >= 5:
+                self.refusal_expiries[identity] = batch["first_expiry"]
             self.refused_terms[identity] = terms
             self.changed_identities.add(identity)
         is_refusal = (
@@ -322,7 +337,7 @@ class Ledger:
             return "outside_limits"
         if pending_terms and pending_terms.quarter_hour < self.first_open:
             return "mismatch"
-        if is_agent or (submitter != signer and pending_terms == terms):
+        if is_agent or (submitter != signer and pending_terms == terms and not self.has_later_refusal(batch, identity)):
             return "settled" if all(self.is_covered(terms, party) for party in terms[:2]) else "credit_rejected"
         if submitter == signer:
             is_overtaken = batch["first_expiry"] < max(
@@ -660,5 +675,6 @@ class Ledger:
             if submitter == name:
                 self.remove_pending(identity)
                 self.replacement_expiries.pop(identity, None)
+                self.refusal_expiries.pop(identity, None)
                 self.latest_deliveries.pop(identity, None)
                 self.add_tombstone(submitter, terms, False, True)
