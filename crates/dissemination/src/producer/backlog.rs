@@ -56,7 +56,9 @@ impl BacklogLimits {
         let own_size = pool.get_producer_size(producer);
         let signer_share = total_limit / 2 / (pool.count_signers() + 1);
         let signer_size = pool.get_signer_size(signer);
-        let is_below = |limit| pool.size() < limit || own_size < limit / producer_count;
+        // Transactions count only against the stream that carries them.
+        let is_below =
+            |limit| pool.size().max(own_size) < limit || own_size < limit / producer_count;
         let has_space = is_below(total_limit)
             || (signer_size + get_size(batch) <= signer_share && own_size < 2 * total_limit)
             || (signer_size < signer_share && is_below(total_limit + reserve / 4))

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use hinterland_types::Block;
 
 use super::pool::Candidate;
@@ -21,11 +22,12 @@ impl Producer {
         let Some(manifest) = create_manifest(selection, block) else { return };
         self.outcomes.record_block(context.now(), Arc::new(manifest), *is_full);
         let mut included = block.batches().iter().peekable();
+        let authorities: HashSet<_> =
+            block.batches().iter().filter_map(|batch| get_authority(batch)).collect();
         for (location, candidate) in selection {
             let authority = get_authority(&candidate.batch);
             if included.next_if(|batch| **batch == candidate.batch).is_none()
-                && (authority.is_none()
-                    || block.batches().iter().all(|other| get_authority(other) != authority))
+                && authority.is_none_or(|authority| !authorities.contains(&authority))
             {
                 self.pool.remove_candidate(*location);
             }

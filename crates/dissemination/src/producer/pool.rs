@@ -45,6 +45,7 @@ pub(super) struct Pool {
     locations: HashMap<BatchId, Vec<Location>>,
     /// The unexpired batches of the final blocks, by expiry.
     executed: BTreeMap<Slot, HashSet<BatchId>>,
+    /// These two omit transactions, because a faulty producer can stream any number under any name.
     size: usize,
     signer_sizes: HashMap<Name, usize>,
     producer_sizes: HashMap<ProducerIndex, usize>,
@@ -121,8 +122,10 @@ impl Pool {
             {
                 entry.insert(candidate);
                 locations.push(location);
-                self.size += size;
-                *self.signer_sizes.entry(batch.signer()).or_default() += size;
+                if batch.transaction().is_none() {
+                    self.size += size;
+                    *self.signer_sizes.entry(batch.signer()).or_default() += size;
+                }
                 *self.producer_sizes.entry(run.stream.producer).or_default() += size;
                 *self.streamed_sizes.entry((run.stream.producer, batch.signer())).or_default() +=
                     size;
@@ -147,8 +150,10 @@ impl Pool {
             self.locations.remove(&batch.id());
         }
         let size = get_size(&batch);
-        self.size -= size;
-        subtract_size(&mut self.signer_sizes, batch.signer(), size);
+        if batch.transaction().is_none() {
+            self.size -= size;
+            subtract_size(&mut self.signer_sizes, batch.signer(), size);
+        }
         subtract_size(&mut self.producer_sizes, location.0.stream.producer, size);
         subtract_size(&mut self.streamed_sizes, (location.0.stream.producer, batch.signer()), size);
     }

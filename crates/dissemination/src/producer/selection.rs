@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use hinterland_types::clock::Instant;
-use hinterland_types::{Batch, Block, MAX_BLOCK_BYTES, Name, RECENT_SIZE_COUNT, Role, Slot};
+use hinterland_types::{
+    Batch, Block, MAX_BLOCK_BYTES, Name, ProducerIndex, RECENT_SIZE_COUNT, Role, Slot,
+};
 
 use super::Producer;
 use super::outcomes::InclusionLimit;
@@ -23,6 +26,12 @@ use crate::{SlotStatus, StreamId};
 const SIGNER_SHARE_DIVISOR: u32 = 4;
 /// The confirmations that pass the backlog become pending, so they may use this fraction of the pool.
 const PRIORITY_POOL_DIVISOR: usize = 20;
+/// Transactions have this fraction of the size limit in addition to it, in equal shares per producer. Their
+/// names prove nothing, and only the ledger can tell which are valid, so they must not displace trades.
+const TRANSACTION_SHARE_DIVISOR: usize = 4;
+/// A batch that has been ready for this long may use the guaranteed share of its stream. An honest backlog
+/// is executed sooner, and keeps the order that matches the two sides of its trades.
+const STREAM_SHARE_DELAY: Duration = Duration::from_secs(2);
 
 /// A block of up to this size executes stream by stream, which gives the shortest manifest.
 const MAX_SEQUENTIAL_SIZE: usize = 50_000;
@@ -30,6 +39,9 @@ const MAX_SEQUENTIAL_SIZE: usize = 50_000;
 const TURN_MS: u128 = 50;
 
 pub(super) type Selection = Vec<(Location, Candidate)>;
+/// The indexes of the candidates that each producer's streams have carried. A batch is listed for each of
+/// its copies, so a faulty producer's copy does not remove it from an honest producer's share.
+type CarriedIndexes = BTreeMap<ProducerIndex, Vec<usize>>;
 
 impl Producer {
     pub fn select_batches(
@@ -45,7 +57,8 @@ impl Producer {
         let included = ancestors.iter().flat_map(|block| block.batches());
         let included: HashSet<_> = included.map(|batch| batch.id()).collect();
         let mut candidates = Selection::new();
-        let mut selected_keys = HashSet::default();
+        let mut indexes_by_key = HashMap::default();
+        let mut carried_indexes = CarriedIndexes::new();
         // The own stream comes first, so that the block takes its copy of a batch.
         let mut streams: Vec<_> = store.streams.iter().collect();
         streams.sort_by_key(|&(&id, _)| id != self.stream.id);
@@ -61,9 +74,13 @@ impl Producer {
                     && is_eligible(&candidate.batch)
                     && !included.contains(&candidate.batch.id())
                     && candidate.batch.check_expiry(&context.chain, slot).is_ok()
-                    && selected_keys.insert(get_batch_key(&candidate.batch))
                 {
-                    candidates.push((location, candidate.clone()));
+                    let key = get_batch_key(&candidate.batch);
+                    let index = *indexes_by_key.entry(key).or_insert_with(|| {
+                        candidates.push((location, candidate.clone()));
+                        candidates.len() - 1
+                    });
+                    carried_indexes.entry(id.producer).or_default().push(index);
                 }
             }
         }
@@ -87,7 +104,13 @@ impl Producer {
             signer_limit: signer_limit as usize,
             priority_limit: get_pool_size(context) / PRIORITY_POOL_DIVISOR,
         };
-        let is_full = reduce_to_limits(&mut candidates, limits, context.now(), get_ready_time);
+        let is_full = reduce_to_limits(
+            &mut candidates,
+            carried_indexes,
+            limits,
+            context.now(),
+            get_ready_time,
+        );
         order_candidates(context, slot, &mut candidates);
         self.selection = (candidates, is_full && !is_limited);
         self.selection.0.iter().map(|(_, candidate)| candidate.batch.clone()).collect()
@@ -162,71 +185,131 @@ struct Limits {
 
 /// Reduces `candidates` to the limits, and keeps their order. Returns whether it has omitted any.
 ///
-/// The batch with the earliest ready time always goes, even beyond the limit. The signers with the least
-/// waiting follow, so that a burst delays only its sender. Beyond an equal share, their batches must be
-/// ready. The rest goes in order of the ready times, which are about the same for both sides of a trade.
+/// The batch of trades with the earliest ready time always goes, even beyond the limit. The signers with the
+/// least waiting follow, so that a burst delays only its sender. Beyond an equal share, their batches must be
+/// ready. Then each stream gets its guaranteed share. The other trades go in order of the ready times, which
+/// are about the same for both sides of a trade. Transactions beyond their own shares take what remains.
 fn reduce_to_limits(
     candidates: &mut Selection,
+    mut carried_indexes: CarriedIndexes,
     Limits { size_limit, signer_limit, priority_limit }: Limits,
     now: Instant,
     get_ready_time: impl Fn(&Candidate) -> Instant,
 ) -> bool {
+    let batches = Vec::from_iter(candidates.iter().map(|(_, candidate)| &*candidate.batch));
     let mut signer_sizes = HashMap::<Name, usize>::default();
-    let mut total_bytes = 0;
-    for (_, Candidate { batch, .. }) in candidates.iter() {
+    for batch in batches.iter().filter(|batch| batch.transaction().is_none()) {
         *signer_sizes.entry(batch.signer()).or_default() += get_size(batch);
-        total_bytes += batch.encoded_length();
     }
     let iter_sizes = || signer_sizes.values().copied();
     let signer_limit = match iter_sizes().filter(|&size| size < signer_limit).sum() {
         0 => usize::MAX,
         small_signers_size => signer_limit.max(small_signers_size),
     };
-    if iter_sizes().sum::<usize>() <= size_limit
+    if batches.iter().map(|batch| get_size(batch)).sum::<usize>() <= size_limit
         && iter_sizes().all(|size| size <= signer_limit)
-        && total_bytes <= MAX_BLOCK_BYTES
+        && batches.iter().map(|batch| batch.encoded_length()).sum::<usize>() <= MAX_BLOCK_BYTES
     {
         return false;
     }
-    let mut by_age =
-        Vec::from_iter(candidates.iter().enumerate().map(|(index, (_, candidate))| {
-            (get_ready_time(candidate), index, signer_sizes[&candidate.batch.signer()])
-        }));
-    by_age.sort_unstable();
-    let priority_limit = priority_limit.min(size_limit / 2);
-    let equal_share = size_limit / 2 / signer_sizes.len();
+    let ready_times = Vec::from_iter(candidates.iter().map(|(_, entry)| get_ready_time(entry)));
+    let sort_by_age = |indexes: &mut Vec<usize>| {
+        indexes.sort_unstable_by_key(|&index| (ready_times[index], index));
+        indexes.dedup();
+    };
+    let is_transaction = |&index: &usize| batches[index].transaction().is_some();
+    let mut by_age = Vec::from_iter(0..batches.len());
+    sort_by_age(&mut by_age);
+    carried_indexes.values_mut().for_each(sort_by_age);
+    let (transactions, by_age): (Vec<_>, Vec<_>) = by_age.into_iter().partition(is_transaction);
+    let (stream_transactions, mut stream_trades): (Vec<Vec<_>>, Vec<Vec<_>>) =
+        carried_indexes.into_values().map(|all| all.into_iter().partition(is_transaction)).unzip();
+    let equal_share = size_limit / 2 / signer_sizes.len().max(1);
+    let get_signer_size = |&index: &usize| signer_sizes[&batches[index].signer()];
     let mut by_signer = by_age.clone();
-    by_signer.retain(|&(ready_at, _, signer_size)| signer_size <= equal_share || ready_at <= now);
-    by_signer.sort_by_key(|&(_, _, signer_size)| signer_size);
+    by_signer.retain(|index| get_signer_size(index) <= equal_share || ready_times[*index] <= now);
+    by_signer.sort_by_cached_key(get_signer_size);
 
-    let mut is_selected = vec![false; candidates.len()];
-    let mut size = 0;
-    let mut byte_count = 0;
-    let mut selected_sizes = HashMap::<Name, usize>::default();
-    for (order, limit) in
-        [(&by_age[..1], usize::MAX), (&by_signer, priority_limit), (&by_age, size_limit)]
-    {
-        for &(_, index, _) in order {
-            let batch = &candidates[index].1.batch;
-            let selected_size = selected_sizes.entry(batch.signer()).or_default();
-            let is_excess = *selected_size >= signer_limit && batch.transaction().is_none();
-            if is_selected[index] || is_excess {
-                continue;
-            }
-            if size + get_size(batch) > limit
-                || byte_count + batch.encoded_length() > MAX_BLOCK_BYTES
-            {
-                break;
-            }
-            is_selected[index] = true;
-            *selected_size += get_size(batch);
-            size += get_size(batch);
-            byte_count += batch.encoded_length();
-        }
+    let mut payload = Payload::new(&batches, signer_limit);
+    let transaction_stream_count = stream_transactions.iter().filter(|all| !all.is_empty()).count();
+    let transaction_share =
+        size_limit / TRANSACTION_SHARE_DIVISOR / transaction_stream_count.max(1);
+    for indexes in &stream_transactions {
+        payload.add_share(indexes, transaction_share, usize::MAX);
     }
+    let transaction_size = std::mem::take(&mut payload.size);
+    payload.add_batches(by_age.iter().take(1), usize::MAX);
+    payload.add_batches(&by_signer, priority_limit.min(size_limit / 2));
+    // The last batch of a share may exceed it, so the streams with the least waiting go first.
+    stream_trades.retain(|indexes| !indexes.is_empty());
+    stream_trades.sort_by_cached_key(|indexes| {
+        indexes.iter().map(|&index| get_size(batches[index])).sum::<usize>()
+    });
+    for indexes in &stream_trades {
+        let count = indexes.partition_point(|&i| ready_times[i] + STREAM_SHARE_DELAY <= now);
+        payload.add_share(&indexes[..count], size_limit / 2 / stream_trades.len(), size_limit);
+    }
+    payload.add_batches(&by_age, size_limit);
+    payload.add_batches(&transactions, size_limit.saturating_sub(transaction_size));
+
+    let is_selected = payload.is_selected;
     let mut flags = is_selected.iter();
     candidates.retain(|_| flags.next() == Some(&true));
     is_selected.contains(&false)
+}
+
+/// The part of `batches` that has been selected so far.
+struct Payload<'a> {
+    batches: &'a [&'a Batch],
+    signer_limit: usize,
+    is_selected: Vec<bool>,
+    size: usize,
+    byte_count: usize,
+    /// The size of each signer's selected trades.
+    signer_sizes: HashMap<Name, usize>,
+}
+
+impl<'a> Payload<'a> {
+    fn new(batches: &'a [&'a Batch], signer_limit: usize) -> Self {
+        let is_selected = vec![false; batches.len()];
+        let signer_sizes = HashMap::default();
+        Self { batches, signer_limit, is_selected, size: 0, byte_count: 0, signer_sizes }
+    }
+
+    /// Selects the batch at `index`, unless its signer has reached `signer_limit`. Returns false if the
+    /// payload would exceed `size_limit` or `MAX_BLOCK_BYTES`.
+    fn add_batch(&mut self, index: usize, size_limit: usize) -> bool {
+        let batch = self.batches[index];
+        let is_trade_batch = batch.transaction().is_none();
+        let signer_size = self.signer_sizes.entry(batch.signer()).or_default();
+        if self.is_selected[index] || (is_trade_batch && *signer_size >= self.signer_limit) {
+            return true;
+        }
+        let size = get_size(batch);
+        if self.size + size > size_limit
+            || self.byte_count + batch.encoded_length() > MAX_BLOCK_BYTES
+        {
+            return false;
+        }
+        self.is_selected[index] = true;
+        *signer_size += if is_trade_batch { size } else { 0 };
+        self.size += size;
+        self.byte_count += batch.encoded_length();
+        true
+    }
+
+    /// Selects the batches at `indexes`, up to the first that exceeds `size_limit`.
+    fn add_batches<'i>(&mut self, indexes: impl IntoIterator<Item = &'i usize>, size_limit: usize) {
+        indexes.into_iter().all(|&index| self.add_batch(index, size_limit));
+    }
+
+    /// Likewise, but stops once the selected batches at `indexes` have reached the size `share`.
+    fn add_share(&mut self, indexes: &[usize], share: usize, size_limit: usize) {
+        let selected = indexes.iter().filter(|&&index| self.is_selected[index]);
+        let carried_size: usize = selected.map(|&index| get_size(self.batches[index])).sum();
+        let end_size = self.size + share.max(1).saturating_sub(carried_size);
+        indexes.iter().all(|&index| self.size < end_size && self.add_batch(index, size_limit));
+    }
 }
 
 #[cfg(test)]

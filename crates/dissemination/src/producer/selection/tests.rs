@@ -1,12 +1,13 @@
 use std::time::Duration;
 
 use hinterland_types::testing::get_utility_name;
-use hinterland_types::{Hash, ProducerIndex};
+use hinterland_types::{AdminAction, Hash, SignedTransaction};
 
 use super::super::OwnStream;
-use super::super::tests::{create_batch, create_context};
+use super::super::tests::{FIXTURE, create_batch, create_context};
 use super::*;
-use crate::ChunkId;
+use crate::testing::{ScriptedStream, TestNode};
+use crate::{Acknowledgement, ChunkId, DataMessage, RelayDuty};
 
 fn get_instant(time_ms: u64) -> Instant {
     Instant(Duration::from_millis(time_ms))
@@ -48,7 +49,14 @@ fn list_remaining(signers: &[u16], block_limit: usize, signer_limit: usize) -> V
         let is_waiting = candidate.batch.signer() == get_utility_name(3);
         candidate.arrived_at + Duration::from_secs(is_waiting.into())
     };
-    let has_omitted = reduce_to_limits(&mut candidates, limits, get_instant(100), get_ready_time);
+    let carried_indexes = [(ProducerIndex(0), Vec::from_iter(0..signers.len()))].into();
+    let has_omitted = reduce_to_limits(
+        &mut candidates,
+        carried_indexes,
+        limits,
+        get_instant(100),
+        get_ready_time,
+    );
     assert_eq!(has_omitted, candidates.len() < signers.len());
     candidates.iter().map(|((id, _), _)| id.index).collect()
 }
@@ -108,4 +116,66 @@ fn streams_take_turns_only_in_a_large_block_and_each_keeps_its_order() {
         );
         assert!(ids.iter().filter(|id| id.stream == ids[0].stream).is_sorted());
     }
+}
+
+fn create_unsigned_transaction(signer: &str) -> Arc<Batch> {
+    let references = vec!["r".repeat(60).parse().unwrap(); 20];
+    let action = AdminAction::RevealReferences { references };
+    let transaction = FIXTURE.sign_transaction(action, Slot(0)).transaction;
+    let signed = SignedTransaction::new(transaction);
+    Batch::wrap_transaction(&signed, signer.parse().unwrap(), Slot(100)).into()
+}
+
+/// Returns the selection of `producer-0` for a limited block, `age_ms` after the producers 1, 2, …
+/// have streamed `streams`, one after the other.
+fn select_from_streams(streams: &[Vec<Arc<Batch>>], age_ms: u64) -> Vec<Arc<Batch>> {
+    let mut node = TestNode::new(&FIXTURE, ProducerIndex(0).into());
+    for (batches, index) in streams.iter().zip(1..) {
+        let mut stream = ScriptedStream::new(ProducerIndex(index), 0);
+        let sender = ProducerIndex(index).into();
+        node.deliver_message(sender, stream.create_status()).unwrap();
+        for chunk in stream.write_run(&FIXTURE.chain, batches) {
+            node.deliver_message(sender, DataMessage::Chunk(chunk, RelayDuty::None)).unwrap();
+        }
+        node.run_for_ms(10);
+    }
+    let streams = node.data_path.store.streams.iter();
+    let positions = streams.map(|(&id, stream)| (id, stream.position)).collect();
+    let acknowledgement = Arc::new(Acknowledgement { positions, replay_capacity: 6_000 });
+    for validator in FIXTURE.chain.iter_node_ids(Role::Validator) {
+        let message = DataMessage::Acknowledgement(acknowledgement.clone());
+        node.deliver_message(validator, message).unwrap();
+    }
+    node.run_for_ms(age_ms);
+    let status = SlotStatus { is_overdue: false, is_limited: true };
+    node.data_path.select_batches(Slot(1), &[], status, &|_| true)
+}
+
+#[test]
+fn transactions_of_one_stream_displace_no_trade_and_no_other_streams_transaction() {
+    let names = (0..200).map(|index| format!("invented-{index}"));
+    let flood = Vec::from_iter(names.map(|name| create_unsigned_transaction(&name)));
+    let honest = vec![create_batch(0, 800, 100), create_unsigned_transaction("operator-0")];
+    // The faulty stream has copies of the honest batches behind its own.
+    let selected = select_from_streams(&[[flood, honest.clone()].concat(), honest.clone()], 100);
+    assert!(honest.iter().all(|batch| selected.contains(batch)));
+    let size: usize = selected.iter().map(|batch| get_size(batch)).sum();
+    assert!((1_900..=2_000).contains(&size), "size is {size} for a size limit of 2,000");
+}
+
+#[test]
+fn stream_gets_its_share_although_another_has_older_batches_of_smaller_signers() {
+    let create_backlog = |signer, batch_count: u64, trade_count| {
+        let trades = vec![FIXTURE.create_trade("repeated", signer, (signer + 1) % 4); trade_count];
+        let sign_batch = |slot| FIXTURE.sign_batch(get_utility_name(signer), slot, trades.clone());
+        Vec::from_iter((100..100 + batch_count).map(Slot).map(sign_batch))
+    };
+    let older = [0, 1, 2].map(|signer| create_backlog(signer, 20, 50)).concat();
+    let honest = create_backlog(3, 20, 100);
+    let streams = [older, honest.clone()];
+    let count_honest = |age_ms| {
+        select_from_streams(&streams, age_ms).iter().filter(|batch| honest.contains(batch)).count()
+    };
+    // The size limit is 2,000, of which each of the two streams is guaranteed a quarter.
+    assert_eq!([1_000, 3_500].map(count_honest), [0, 5]);
 }

@@ -117,3 +117,42 @@ fn store_holds_the_backlog_of_a_cold_start_that_reaches_max_block_size() -> Test
     assert!(sizes.iter().rev().take(4).all(|&size| size > 130_000), "sizes are {sizes:?}");
     Ok(())
 }
+
+/// Returns a transaction that almost fills a chunk, needs no signature, and is rejected by the ledger.
+fn create_unsigned_transaction(cluster: &Cluster, signer: &str) -> Arc<Batch> {
+    let expiry_slot = Slot(cluster.get_current_slot().0 + 100);
+    let references = vec!["r".repeat(60).parse().unwrap(); 150];
+    let transaction = Transaction {
+        chain_id: cluster.chain().id(),
+        nonce: Nonce::ZERO,
+        expires_at: DateTime(cluster.chain().get_slot_start(expiry_slot.next())),
+        action: AdminAction::RevealReferences { references },
+    };
+    let signed = SignedTransaction::new(transaction);
+    Batch::wrap_transaction(&signed, signer.parse().unwrap(), expiry_slot).into()
+}
+
+/// The faulty stream carries three times `base_block_size` per slot, each batch under a new name.
+#[test]
+fn unsigned_transactions_of_one_producer_delay_no_trade() -> TestResult {
+    let size = Size { validator_count: 4, region_count: 1 };
+    let scripted_nodes = vec![producer(0)];
+    let mut cluster = start_cluster(ClusterConfig { scripted_nodes, ..size.create_config() })?;
+    let recipients = list_nodes(0..3, 1..7, 0..4);
+    let mut stream = ScriptedStream::new(ProducerIndex(0), 0);
+    pin_clients(&mut cluster, 0..16, 6..7);
+    cluster.add_market(Market::new(0..16, 3_000));
+    for step in 0..4_000 {
+        if step % 250 == 0 {
+            inject_status(&mut cluster, &stream, &recipients);
+        }
+        let batch = create_unsigned_transaction(&cluster, &format!("invented-{step}"));
+        inject_run(&mut cluster, &mut stream, batch, (&recipients, RelayDuty::None));
+        cluster.run_for_ms(2)?;
+    }
+    let settled_count = cluster.client_statistics().latencies.len();
+    println!("settled_count is {settled_count}");
+    assert!(settled_count >= 7 * 3_000, "settled_count is {settled_count} after 8 s");
+    assert_p99_latency(&cluster, 1_200, |_| true);
+    Ok(())
+}
