@@ -159,6 +159,7 @@ tests:
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="no_producer"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="genesis_in_future"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="clock_behind_chain"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="settlement_stalled"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="no_quorum_margin"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="duplicate_key"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="clock_skew"}', values: 1x90}
@@ -182,6 +183,7 @@ tests:
           - {labels: '{alertname="NoProducer"}', value: 1}
           - {labels: '{alertname="GenesisInFuture"}', value: 1}
           - {labels: '{alertname="ClockBehindChain"}', value: 1}
+          - {labels: '{alertname="SettlementStalled"}', value: 1}
           - {labels: '{alertname="NoQuorumMargin"}', value: 1}
           - {labels: '{alertname="DuplicateKey"}', value: 1}
           - {labels: '{alertname="ClockSkew"}', value: 1}

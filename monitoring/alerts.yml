@@ -70,6 +70,13 @@ groups:
           summary: No block becomes final
           runbook: docs/reference/monitoring.md#chainstalled
 
+      - alert: SettlementStalled
+        expr: hinterland:problem{kind="settlement_stalled"}
+        labels: {severity: page}
+        annotations:
+          summary: No trade settles, because only empty blocks become final
+          runbook: docs/reference/monitoring.md#settlementstalled
+
       - alert: NoQuorumMargin
         expr: hinterland:problem{kind="no_quorum_margin"}
         for: 1s

@@ -88,10 +88,11 @@ pub enum ProblemKind {
     SharedObjectStore,
     Forked,
     NoSpaceForTrades,
+    SettlementStalled,
 }
 
 impl ProblemKind {
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 26] = [
         Self::NotMember,
         Self::Isolated,
         Self::GenesisInFuture,
@@ -117,6 +118,7 @@ impl ProblemKind {
         Self::SharedObjectStore,
         Self::Forked,
         Self::NoSpaceForTrades,
+        Self::SettlementStalled,
     ];
 }
 

@@ -233,6 +233,7 @@ impl StorageThread {
         let Publication { finalized, tree, view, entries } = publication;
         let header = finalized.block.header();
         let height = header.height;
+        self.health.lock_empty_blocks().record_block(&finalized.block);
         self.metrics.finalized_trades.inc_by(header.trade_count.into());
         if let Some(BlockTiming { sealed_unix_us, finalized_unix_us, .. }) = timing {
             let duration = Duration::from_micros(finalized_unix_us.saturating_sub(sealed_unix_us));

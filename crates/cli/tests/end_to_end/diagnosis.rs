@@ -96,6 +96,24 @@ fn commands_name_killed_validators_and_killed_producers_within_5_s() {
 }
 
 #[test]
+fn status_fails_while_only_fallback_blocks_become_final() {
+    let workspace = Workspace::with_devnet("");
+    let producers = ["producer-0", "producer-1", "producer-2"];
+    let restart_producers = |mode: Option<&str>| {
+        producers.iter().for_each(|node| workspace.signal_node(node, Signal::SIGKILL));
+        let faults = producers.iter().flat_map(|node| Some(format!("--fault {node}={} ", mode?)));
+        let arguments = String::from_iter(faults) + &producers.join(" ");
+        workspace.run_command(&format!("devnet start --dir net {arguments}"), 0);
+    };
+    restart_producers(Some("slow:20000"));
+    workspace.wait_for_problem("validator-0", ProblemKind::SettlementStalled, &[]);
+    let status = workspace.run_command("status --genesis net/genesis.json", 1);
+    assert!(has_cause(&status.stderr, "no trade settles"), "{status:?}");
+    restart_producers(None);
+    workspace.run_command("status --genesis net/genesis.json --wait-s 60", 0);
+}
+
+#[test]
 fn commands_name_clocks_that_are_set_back_within_5_s() {
     for (first_index, expected_cause) in [
         (7, "validator-2 is 60 s behind, validator-3 is 60 s behind"),

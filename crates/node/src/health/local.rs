@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use hinterland_history::DiskBudget;
 use hinterland_types::{ForkProof, Timestamp};
 
+use super::empty_blocks::EmptyBlocks;
 use super::objects::ObjectHealth;
 use crate::signing_state::SigningState;
 
@@ -24,6 +25,7 @@ pub(crate) struct LocalHealth {
     disk: Mutex<Disk>,
     history: Mutex<HistoryHealth>,
     objects: Mutex<ObjectHealth>,
+    empty_blocks: Mutex<EmptyBlocks>,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -117,6 +119,10 @@ impl LocalHealth {
 
     pub fn lock_objects(&self) -> MutexGuard<'_, ObjectHealth> {
         self.objects.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn lock_empty_blocks(&self) -> MutexGuard<'_, EmptyBlocks> {
+        self.empty_blocks.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn get_disk(&self) -> Disk {

@@ -6,6 +6,7 @@
 
 mod clock;
 mod cluster_health;
+mod empty_blocks;
 mod heartbeat;
 mod local;
 mod monitor;

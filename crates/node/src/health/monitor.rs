@@ -18,7 +18,7 @@ use super::cluster_health::ClusterHealth;
 use super::heartbeat::{Heartbeat, SelfReport};
 use super::is_observer;
 use super::peers::{Peer, Session};
-use super::problems::Findings;
+use super::problems::{Findings, get_stall_timeout};
 use crate::handle::SharedHandle;
 use crate::outbound::MessageSender;
 use crate::signing_state::SigningState;
@@ -208,7 +208,11 @@ impl Monitor {
         self.handle.health.set_trade_refusal(
             observation.map_or(lacks_space, |health| health.lacks_space_for_trades(&self.chain)),
         );
+        let batch_age_s = metrics.data.oldest_batch_age_seconds.get();
+        let mut empty_blocks = self.handle.health.lock_empty_blocks();
+        empty_blocks.observe_batches(batch_age_s >= get_stall_timeout(&self.chain).as_secs_f64());
         let warnings = [
+            empty_blocks.omits_own_batch().then_some(ProblemKind::SettlementStalled),
             lacks_space.then_some(ProblemKind::NoSpaceForTrades),
             certificate_warning,
             watermark_warning,
@@ -294,6 +298,7 @@ impl Monitor {
             }
         }
         let (cluster_health, knows_validators) = self.combine_cluster_health(now_ms);
+        let empty_blocks = *self.handle.health.lock_empty_blocks();
         let findings = Findings {
             chain: &self.chain,
             status: &status,
@@ -307,6 +312,7 @@ impl Monitor {
             connected_peer_count: self.sender.metrics.connected_peers.get(),
             time,
             is_before_genesis,
+            empty_blocks,
             block_timestamp: self.api.get_block_timestamp(),
             block_age: Duration::from_millis((now_ms - self.progress.1) as u64),
         };

@@ -8,6 +8,7 @@ use hinterland_api_types::{Diagnosis, Problem, ProblemKind, UnavailableNode};
 use hinterland_types::{BlockRef, Chain, NodeId, NodeStatus, Release, Role, Timestamp};
 
 use super::cluster_health::ClusterHealth;
+use super::empty_blocks::EmptyBlocks;
 use crate::signing_state::{SigningState, count_confirming_validators, describe_rollback};
 
 /// The number of nodes that a message names in one list. `Problem::nodes` has all.
@@ -46,6 +47,13 @@ pub(super) struct Findings<'a> {
     pub block_timestamp: Timestamp,
     /// The time since this node last learned of a new final block.
     pub block_age: Duration,
+    pub empty_blocks: EmptyBlocks,
+}
+
+/// 2 s by default. A healthy chain has no such gap, but a change of leader may cause one.
+pub(super) fn get_stall_timeout(chain: &Chain) -> Duration {
+    let parameters = chain.parameters();
+    (2 * parameters.block_interval() + 20 * parameters.network_delay()).max(Duration::from_secs(2))
 }
 
 fn create_problem(
@@ -157,15 +165,8 @@ impl Findings<'_> {
         warnings.map(|&(_, node)| node).collect()
     }
 
-    /// 2 s by default. A healthy chain has no such gap, but a change of leader may cause one.
-    fn get_stall_timeout(&self) -> Duration {
-        let parameters = self.chain.parameters();
-        (2 * parameters.block_interval() + 20 * parameters.network_delay())
-            .max(Duration::from_secs(2))
-    }
-
     fn is_stalled(&self) -> bool {
-        self.block_age >= self.get_stall_timeout()
+        self.block_age >= get_stall_timeout(self.chain)
     }
 
     fn list_unavailable(&self, role: Role) -> Vec<NodeId> {
@@ -201,14 +202,16 @@ impl Findings<'_> {
             [self.check_quorum(), self.check_producers(), self.check_time(), self.check_skew()];
         let mut problems: Vec<_> = causes.into_iter().flatten().collect();
         let is_explained = problems.iter().any(|problem| problem.is_critical);
-        let is_overdue = self.block_age >= 2 * self.get_stall_timeout();
-        if is_overdue && !is_explained && self.status.state.may_answer_reads() {
+        let is_overdue = self.block_age >= 2 * get_stall_timeout(self.chain);
+        let needs_cause = !is_explained && self.status.state.may_answer_reads();
+        if is_overdue && needs_cause {
             let message = format!(
                 "no block becomes final, although enough nodes answer; the leader is {}",
                 self.status.leader
             );
             problems.push(create_problem(ProblemKind::ChainStalled, true, vec![], message));
         }
+        problems.extend(self.check_settlement().filter(|_| needs_cause));
         let mut nodes = self.cluster_health.unavailable_nodes.clone();
         for problem in problems.iter().filter(|problem| problem.kind != ProblemKind::ClockSkew) {
             problem.nodes.iter().for_each(|node| _ = nodes.remove(node));
@@ -219,6 +222,21 @@ impl Findings<'_> {
             problems.push(create_problem(ProblemKind::NodesUnavailable, false, nodes, message));
         }
         problems
+    }
+
+    /// A producer's report counts only if this node's own final blocks are empty.
+    fn check_settlement(&self) -> Option<Problem> {
+        let mut nodes = self.list_warned_nodes(ProblemKind::SettlementStalled);
+        nodes.retain(|node| node.role == Role::Producer);
+        let message = if self.empty_blocks.has_only_fallback_blocks() {
+            "no trade settles: only empty fallback blocks become final".into()
+        } else if self.empty_blocks.has_only_empty_blocks() && !nodes.is_empty() {
+            let names = join_names(nodes.iter());
+            format!("no trade settles: only empty blocks become final, and batches wait on {names}")
+        } else {
+            return None;
+        };
+        Some(create_problem(ProblemKind::SettlementStalled, true, vec![], message))
     }
 
     fn check_quorum(&self) -> Option<Problem> {

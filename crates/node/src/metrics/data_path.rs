@@ -21,7 +21,7 @@ pub(crate) struct DataPathMetrics {
     backlog_size: Gauge,
     unmatched_count: Gauge,
     admission_queue_bytes: Gauge,
-    oldest_batch_age_seconds: FloatGauge,
+    pub oldest_batch_age_seconds: FloatGauge,
 }
 
 impl DataPathMetrics {
