@@ -163,11 +163,13 @@ tests:
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="no_quorum_margin"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="duplicate_key"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="clock_skew"}', values: 1x90}
+      - {series: 'hinterland_problem{node="producer-0", role="producer", kind="clock_stepped"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="storage_blocked"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="watermark_outdated"}', values: 1x90}
       - {series: 'hinterland_problem{node="producer-0", role="producer", kind="certificate_expired"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="duplicate_key", subject="validator-1"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="clock_skew", subject="validator-1"}', values: 1x90}
+      - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="clock_stepped", subject="validator-1"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="storage_blocked", subject="validator-1"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="watermark_outdated", subject="validator-1"}', values: 1x90}
       - {series: 'hinterland_problem_node{node="producer-0", role="producer", kind="certificate_expired", subject="validator-1"}', values: 1x90}
@@ -187,6 +189,7 @@ tests:
           - {labels: '{alertname="NoQuorumMargin"}', value: 1}
           - {labels: '{alertname="DuplicateKey"}', value: 1}
           - {labels: '{alertname="ClockSkew"}', value: 1}
+          - {labels: '{alertname="ClockStepped"}', value: 1}
           - {labels: '{alertname="StorageBlocked"}', value: 1}
           - {labels: '{alertname="WatermarkOutdated"}', value: 1}
           - {labels: '{alertname="ObjectStoreProblem"}', value: 1}

@@ -102,6 +102,13 @@ groups:
           summary: "The clock of {{ $labels.subject }} is over 100 ms from the validators' median"
           runbook: docs/reference/monitoring.md#clockskew
 
+      - alert: ClockStepped
+        expr: hinterland:problem_node{kind="clock_stepped"}
+        labels: {severity: page}
+        annotations:
+          summary: "The system clock of {{ $labels.subject }} has stepped forward, and the node does not follow it"
+          runbook: docs/reference/monitoring.md#clockstepped
+
       - alert: StorageBlocked
         expr: hinterland:problem_node{kind="storage_blocked"}
         labels: {severity: ticket}

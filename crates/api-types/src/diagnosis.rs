@@ -89,10 +89,11 @@ pub enum ProblemKind {
     Forked,
     NoSpaceForTrades,
     SettlementStalled,
+    ClockStepped,
 }
 
 impl ProblemKind {
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 27] = [
         Self::NotMember,
         Self::Isolated,
         Self::GenesisInFuture,
@@ -119,6 +120,7 @@ impl ProblemKind {
         Self::Forked,
         Self::NoSpaceForTrades,
         Self::SettlementStalled,
+        Self::ClockStepped,
     ];
 }
 

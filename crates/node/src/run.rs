@@ -10,9 +10,10 @@ use hinterland_consensus::{Fault, FaultError, NodeSetup, Protocol, Time, create_
 use hinterland_types::{Chain, EpochRegistry, NodeKeys, Role};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::handle::SharedHandle;
+use crate::health::SYSTEM_CLOCK;
 use crate::known_epochs::load_known_epochs;
 use crate::logging::schedule_exit;
 use crate::metrics::Metrics;
@@ -51,6 +52,11 @@ pub fn run_node(config: &NodeConfig, fault: Option<Fault>) -> Result<(), NodeErr
     let signal_runtime =
         Builder::new_multi_thread().worker_threads(1).thread_name("signal").enable_io().build();
     let signal_runtime = signal_runtime.map_err(NodeError::wrap_io_error("start a runtime"))?;
+    let confirmations = {
+        let _guard = signal_runtime.enter();
+        signal(SignalKind::user_defined1()).map_err(NodeError::wrap_io_error("handle SIGUSR1"))?
+    };
+    signal_runtime.spawn(confirm_clock_steps(confirmations));
     let mut signal_task = signal_runtime.spawn(wait_for_signal());
     loop {
         let listeners = Listeners { peer: duplicate(&peer)?, api: duplicate(&api)? };
@@ -162,6 +168,12 @@ fn start_api(api: &Api, listener: TcpListener, runtimes: &Runtimes) -> io::Resul
 
 fn bind_listener(field: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {
     TcpListener::bind(address).map_err(|cause| NodeError::Listen { field, address, cause })
+}
+
+async fn confirm_clock_steps(mut confirmations: Signal) {
+    while confirmations.recv().await.is_some() {
+        SYSTEM_CLOCK.confirm_time();
+    }
 }
 
 async fn wait_for_signal() -> io::Result<()> {

@@ -188,6 +188,9 @@ async fn poll_nodes(reader: &ChainReader, max_lag: u64, deadline: Instant) -> Re
             if failures.is_empty() && problems.iter().any(is_failure) {
                 failures.push("the nodes report a critical problem".into());
             }
+            if problems.iter().any(|problem| problem.kind == ProblemKind::ClockStepped) {
+                failures.push("a node does not follow its system clock".into());
+            }
             if problems.iter().any(|problem| problem.kind == ProblemKind::WatermarkOutdated) {
                 failures.push("a node cannot write its epoch_floor_file".into());
             }

@@ -133,6 +133,40 @@ fn commands_name_clocks_that_are_set_back_within_5_s() {
 }
 
 #[test]
+fn chain_follows_a_step_of_all_clocks_only_once_it_is_confirmed() {
+    let workspace = Workspace::with_devnet("");
+    let names: Vec<_> = workspace.list_running_nodes().iter().map(ToString::to_string).collect();
+    let nodes: Vec<_> = names.iter().map(String::as_str).collect();
+    let step_file = workspace.resolve_path("step");
+    workspace.restart_on_faulty_host(&nodes, ("CLOCK_ADVANCE_FILE", step_file.to_str().unwrap()));
+    let wait_until_healthy =
+        || workspace.run_command("status --genesis net/genesis.json --wait-s 60", 0);
+    let is_chain_ahead = || {
+        let height = workspace.get_status("validator-0")?.finalized_height;
+        let block = workspace.read_body("validator-0", &format!("/v1/blocks/{height}"))?;
+        Some(block["timestamp_ms"].as_u64()? > Timestamp::now().0 + 60_000)
+    };
+    wait_until_healthy();
+
+    workspace.write_file("step", "");
+    workspace.wait_for_problem("validator-0", ProblemKind::ClockStepped, &nodes);
+    workspace.submit_as_agent("during", &[("a", "50")], 0);
+    let status = workspace.run_command("status --genesis net/genesis.json", 1);
+    assert!(status.stderr.contains("has stepped forward"), "{status:?}");
+    fs::remove_file(&step_file).unwrap();
+    wait_until_healthy();
+    workspace.submit_as_agent("after", &[("b", "50")], 0);
+    assert!(!wait_for_value("a block", is_chain_ahead));
+
+    workspace.write_file("step", "");
+    for node in ["validator-1", "validator-2", "validator-3"] {
+        workspace.open_devnet().signal_node(node.parse().unwrap(), Signal::SIGUSR1).unwrap();
+    }
+    wait_for_value("a block of the confirmed time", || is_chain_ahead()?.then_some(()));
+    workspace.wait_for_health("validator-0");
+}
+
+#[test]
 fn killed_and_paused_validators_are_named_when_the_margin_and_the_quorum_are_lost() {
     let workspace = Workspace::with_devnet("");
     workspace.wait_for_health("validator-0");

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use hinterland_history::DiskBudget;
 use hinterland_types::{ForkProof, Timestamp};
 
+use super::SYSTEM_CLOCK;
 use super::empty_blocks::EmptyBlocks;
 use super::objects::ObjectHealth;
 use crate::signing_state::SigningState;
@@ -68,7 +69,7 @@ impl LocalHealth {
     /// Returns the time that slots follow: the system clock with the current correction.
     pub fn read_time(&self) -> Timestamp {
         let correction_ms = self.clock_correction_ms.load(Ordering::Relaxed);
-        Timestamp(Timestamp::now().0.saturating_add_signed(correction_ms))
+        Timestamp(SYSTEM_CLOCK.read_time().0.saturating_add_signed(correction_ms))
     }
 
     pub(super) fn set_clock_correction(&self, correction_ms: i64) {

@@ -13,12 +13,14 @@ mod monitor;
 mod objects;
 mod peers;
 mod problems;
+mod system_clock;
 
 use hinterland_types::{NodeId, Role};
 
 pub(crate) use self::heartbeat::Heartbeat;
 pub(crate) use self::local::{Disk, HistoryHealth, LocalHealth};
 pub(crate) use self::monitor::{Monitor, PeerEvent};
+pub(crate) use self::system_clock::SYSTEM_CLOCK;
 pub(crate) use objects::ObjectTask;
 
 pub(crate) fn is_observer(node: NodeId) -> bool {

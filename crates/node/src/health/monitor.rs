@@ -16,9 +16,9 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 use super::clock::{Offset, convert_timestamp, limit_milliseconds};
 use super::cluster_health::ClusterHealth;
 use super::heartbeat::{Heartbeat, SelfReport};
-use super::is_observer;
 use super::peers::{Peer, Session};
 use super::problems::{Findings, get_stall_timeout};
+use super::{SYSTEM_CLOCK, is_observer};
 use crate::handle::SharedHandle;
 use crate::outbound::MessageSender;
 use crate::signing_state::SigningState;
@@ -166,7 +166,7 @@ impl Monitor {
         let now_ms = self.read_monotonic_ms();
         let heartbeat = Heartbeat {
             report: self.report.clone(),
-            system_time: Timestamp::now(),
+            system_time: SYSTEM_CLOCK.read_time(),
             sent_at_ms: now_ms,
             echo_ms: session.echo_offset_ms.map(|offset_ms| now_ms + offset_ms),
             held_cluster_health_version: session
@@ -214,6 +214,7 @@ impl Monitor {
         let warnings = [
             empty_blocks.omits_own_batch().then_some(ProblemKind::SettlementStalled),
             lacks_space.then_some(ProblemKind::NoSpaceForTrades),
+            SYSTEM_CLOCK.is_stepped().then_some(ProblemKind::ClockStepped),
             certificate_warning,
             watermark_warning,
             disk.is_blocked().then_some(ProblemKind::StorageBlocked),
@@ -260,7 +261,7 @@ impl Monitor {
         let chain = self.registry.get_chain();
         self.chain =
             chain.adopt_network_delay(self.api.get_directory().settings()).map_or(chain, Arc::new);
-        let (now_ms, system_time) = (self.read_monotonic_ms(), Timestamp::now());
+        let (now_ms, system_time) = (self.read_monotonic_ms(), SYSTEM_CLOCK.read_time());
         let own_clock = Offset::from_exact(convert_timestamp(system_time) - now_ms);
         let clocks = self.list_reference_clocks(now_ms);
         let median = Offset::find_median(&clocks, own_clock);
@@ -276,6 +277,7 @@ impl Monitor {
         }
         let status = self.handle.get_status();
         let time = Timestamp(system_time.0.saturating_add_signed(-clock_offset_ms.unwrap_or(0)));
+        SYSTEM_CLOCK.compare_times(self.api.get_block_timestamp(), time);
         let is_before_genesis =
             status.known_height == Height(0) && time < self.chain.genesis().genesis_time_ms;
         if status.known_height != self.progress.0 || is_before_genesis {

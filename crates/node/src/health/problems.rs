@@ -15,7 +15,11 @@ use crate::signing_state::{SigningState, count_confirming_validators, describe_r
 const MAX_NAMED_NODES: usize = 12;
 
 /// The problems of single nodes, with the start of their messages.
-const WARNINGS: [(ProblemKind, &str); 10] = [
+const WARNINGS: [(ProblemKind, &str); 11] = [
+    (
+        ProblemKind::ClockStepped,
+        "the system clock has stepped forward, so correct it, or confirm the step with SIGUSR1, on",
+    ),
     (ProblemKind::DuplicateKey, "two processes run with the keys of"),
     (ProblemKind::StorageBlocked, "a write to the disk does not return on"),
     (ProblemKind::WatermarkOutdated, "epoch_floor_file cannot be written, so no keys are used, on"),
