@@ -9,6 +9,6 @@ No diagnosis or checker looked at what final blocks contained.
 The problem `settlement_stalled` fails `status` and raises an alert. A node finds five fallback blocks in a row by itself. For other empty blocks it needs a producer's report of a waiting batch, and believes that only while its own final blocks are empty.
 
 **Recovery of a stuck chain.** On four cores, `eb350c3` with 2,000 members, 10 million positions and an outage of 31 min settled 0 of 1,000 trades. The nodes were then restarted one by one with that commit's binary.
-The chain's time was current once the leader and both producers had it, and 1,000 of 1,000 trades settled with a p99 of 0.5 s.
+The chain's time was current once the leader, both producers and two of the four validators had it, and 1,000 of 1,000 trades then settled with a p99 of 0.6 s.
 
-**Tests.** `slow_blocks` in the simulator's scenarios, `random_schedules_with_slow_blocks_keep_every_promise`, `status_fails_while_only_fallback_blocks_become_final` and `detects_trade_that_waits_while_only_empty_blocks_are_final`.
+**Tests.** `slow_blocks` in the simulator's scenarios, `random_schedules_with_slow_blocks_keep_every_promise`, `status_fails_while_a_batch_waits_and_only_empty_blocks_become_final` and `detects_trade_that_waits_while_only_empty_blocks_are_final`.

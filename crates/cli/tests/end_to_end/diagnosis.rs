@@ -96,20 +96,28 @@ fn commands_name_killed_validators_and_killed_producers_within_5_s() {
 }
 
 #[test]
-fn status_fails_while_only_fallback_blocks_become_final() {
-    let workspace = Workspace::with_devnet("");
-    let producers = ["producer-0", "producer-1", "producer-2"];
-    let restart_producers = |mode: Option<&str>| {
-        producers.iter().for_each(|node| workspace.signal_node(node, Signal::SIGKILL));
-        let faults = producers.iter().flat_map(|node| Some(format!("--fault {node}={} ", mode?)));
-        let arguments = String::from_iter(faults) + &producers.join(" ");
-        workspace.run_command(&format!("devnet start --dir net {arguments}"), 0);
-    };
-    restart_producers(Some("slow:20000"));
+fn status_fails_while_a_batch_waits_and_only_empty_blocks_become_final() {
+    // One trade takes a quorum 10 s.
+    let faults =
+        "--fault validator-2=slow-replay:15000000 --fault validator-3=slow-replay:15000000";
+    let workspace = Workspace::with_devnet(faults);
+    workspace.wait_for_health("validator-0");
+    workspace.write_trades("trades.csv", &[("a", "50")]);
+    let arguments = "submit --dir net --as exchange --timeout-s 120 --receipts out trades.csv";
+    let mut submit = NodeProcess(workspace.create_command(arguments).spawn().unwrap());
+    wait_for_value("status to fail", || {
+        let status =
+            workspace.create_command("status --genesis net/genesis.json").output().unwrap();
+        let has_problem = has_cause(&String::from_utf8_lossy(&status.stderr), "no trade settles");
+        has_problem.then(|| assert_eq!(status.status.code(), Some(1)))
+    });
     workspace.wait_for_problem("validator-0", ProblemKind::SettlementStalled, &[]);
-    let status = workspace.run_command("status --genesis net/genesis.json", 1);
-    assert!(has_cause(&status.stderr, "no trade settles"), "{status:?}");
-    restart_producers(None);
+
+    for node in ["validator-2", "validator-3"] {
+        workspace.signal_node(node, Signal::SIGKILL);
+    }
+    workspace.run_command("devnet start --dir net validator-2 validator-3", 0);
+    assert!(submit.0.wait().unwrap().success());
     workspace.run_command("status --genesis net/genesis.json --wait-s 60", 0);
 }
 
