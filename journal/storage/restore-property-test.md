@@ -31,4 +31,5 @@ About one seed in 70 failed after all example tests and the testers' scripts had
 | 97 | A truncated pack below the checkpoint | The plan had no `gaps`, and `status` failed after the restore | A report scrubs the packs. `report_finds_a_truncated_pack_below_its_checkpoint` |
 | 101 | The only copy of a block lacked its finalization record, and later final blocks were intact | Those were abandoned, with consent but needlessly | The report replays the block, and proves it through its child. If another node has the block, `plan` advises an import. `final_blocks_above_one_without_its_finalization…` |
 | 259 | Packs of two branches, but no manifest and no epoch proof anywhere | The plan silently continued the abandoned branch | The report refuses, and asks for the certificate. `report_refuses_an_earlier_branch…` |
+| 259 again | No file had the start block of the earlier restore | `gaps` named a block that the archive held, because its epoch was abandoned | A node's blocks count up to its last final block if that is kept. Only the property test covers it |
 | 233 | A log of the restored branch, and the same kind of store | The report refused with correct advice, which the test expected in other words | The test accepts both messages |

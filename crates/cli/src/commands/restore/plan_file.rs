@@ -80,7 +80,7 @@ impl PlanFile {
             approvals: BTreeMap::new(),
             last_voted_height,
             last_final_height: last_final_height.unwrap_or_default(),
-            gaps: list_gaps(&selection, held_heights).unwrap_or_default(),
+            gaps: list_gaps(&plan, &selection, held_heights).unwrap_or_default(),
             directory,
             plan,
         })
@@ -170,14 +170,20 @@ impl PlanFile {
 
 /// Returns `None` if a report does not say which heights its node holds.
 fn list_gaps(
+    plan: &RestorePlan,
     selection: &RestoreSelection,
     held_heights: Vec<(NodeId, Option<HeightRanges>)>,
 ) -> Option<HeightRanges> {
     let mut ranges = Vec::new();
     for (node, heights) in held_heights {
         let is_abandoned = selection.abandoned_blocks.iter().any(|&(other, _)| other == node);
-        let limit =
-            if is_abandoned { selection.restore.common_height } else { Height(u64::MAX - 1) };
+        let report = plan.reports.iter().find(|report| report.node == node);
+        let limit = match report.and_then(|report| report.finalized.as_ref()) {
+            _ if !is_abandoned => Height(u64::MAX - 1),
+            // Only the start of the node's epoch is abandoned.
+            Some(proof) if is_kept(selection, proof) => proof.header().height,
+            _ => selection.restore.common_height,
+        };
         let heights = heights?.into_iter().map(|(first, last)| (first, last.min(limit)));
         ranges.extend(heights.filter(|(first, last)| first <= last));
     }
