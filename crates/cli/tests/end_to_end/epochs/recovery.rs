@@ -222,6 +222,22 @@ fn change_to_a_validator_whose_keys_are_lost_is_undone_by_a_restore() {
 }
 
 #[test]
+#[should_panic(expected = "the intact disks give no plan")]
+fn change_to_a_validator_whose_keys_are_lost_is_undone_from_the_intact_disks() {
+    let workspace = stall_after_change_to_failed_validator();
+    workspace.run_command("devnet down --dir net", 0);
+    copy_directory(&workspace, "keys-backup", "net/keys");
+    let output =
+        workspace.create_command("restore run --dir net --lost validator-1").output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        !stderr.contains("0 validators of epoch 1 have a report"),
+        "the intact disks give no plan"
+    );
+    assert!(output.status.success(), "{stderr}");
+}
+
+#[test]
 fn validator_without_its_voting_key_reports_it_and_counts_as_unavailable() {
     let workspace = Workspace::with_devnet("");
     kill_nodes(&workspace, "validator-3");
@@ -328,6 +344,23 @@ fn fork_halts_both_branches_until_a_restore_selects_the_intact_one() {
         workspace.read_json(&workspace.list_files(directory)[0])["block_id"].take()
     });
     assert_eq!(lost, kept);
+}
+
+#[test]
+#[should_panic(expected = "the forked branch continues")]
+fn fork_halts_both_branches_although_one_has_changed_the_nodes() {
+    let workspace = fork_all_but_one_validator("");
+    workspace.apply_action("change-nodes --epoch 0 --remove leader-1");
+    wait_for_epoch(&workspace, "validator-0", 1);
+    // The command fails if the node exits at once.
+    workspace.create_command("devnet start --dir net validator-3").output().unwrap();
+    let has_halted = wait_for_value("a halt, or the exit of the intact node", || {
+        let diagnosis = workspace.send_read("validator-0", "/v1/diagnosis")?.1.to_string();
+        let has_halted = diagnosis.contains("\"forked\"");
+        let is_running = workspace.list_running_nodes().contains(&"validator-3".parse().unwrap());
+        (has_halted || !is_running).then_some(has_halted)
+    });
+    assert!(has_halted, "the forked branch continues");
 }
 
 #[test]

@@ -330,3 +330,21 @@ fn final_blocks_above_one_without_its_finalization_are_kept_whichever_node_has_t
         assert_kept(&workspace, "kept");
     }
 }
+
+#[test]
+#[should_panic(expected = "the replaced key settles a trade")]
+fn key_that_was_replaced_after_the_backup_stays_void() {
+    let workspace = start_minimal_devnet();
+    back_up_network(&workspace);
+    workspace.run_command("keygen --role participant --output new", 0);
+    workspace.apply_action("rotate-key exchange --public-key new.public.json");
+    stop_network(&workspace);
+    restore_backups(&workspace, &list_roles(0));
+    fs::remove_file(workspace.resolve_path("net/trust.json")).unwrap();
+    workspace.restore_network("");
+    start_nodes(&workspace, &list_roles(0));
+    workspace.write_trades("trades.csv", &[("stolen", "10")]);
+    let submit = "submit --dir net --as exchange --receipts stolen trades.csv";
+    let output = workspace.create_command(submit).output().unwrap();
+    assert!(!output.status.success(), "the replaced key settles a trade");
+}
