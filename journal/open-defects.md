@@ -52,7 +52,6 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | The soak kills, pauses and erases nodes less often than before it had changes of the nodes, its disk check omits `identities/`, and its sampler can read another process under the id of a removed validator | A review by a model |
 | Only the known issues under [broken promises](#broken-promises) have a test that is expected to fail. Those of changes of the nodes, releases, archives, restores, dead connections, overloads, clearing and the gateway have none, nor has a trickled search page | A review by a model |
 | No test on real processes has the 300 validators of a [large network](../docs/internals/large-networks.md), and none runs `measure-devnet` | Reading |
-| Since the Python client became a binding, its tests no longer hide a feed's result behind a valid proof, cover fewer false lists of settlements and open items, and reach some races only at random | A review by a model |
 | No fuzz target passes the signatures of manifests and acknowledgements, or reads the objects of checkpoints and indexes | [Fuzzing](reviews/fuzzing-new-formats.md) |
 
 ## Data path

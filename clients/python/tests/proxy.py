@@ -19,8 +19,9 @@ class ProxyHandler(BaseHTTPRequestHandler):
         names = ("Accept", "Authorization", "Content-Type")
         headers = {name: self.headers[name] for name in names if name in self.headers}
 
-        def forward(target=f"/{path}"):
+        def forward(target=f"/{path}", accept=None):
             url = self.server.node_urls[node] + target
+            headers.update({"Accept": accept} if accept else {})
             response = stack.enter_context(self.server.http.stream(self.command, url, content=body, headers=headers))
             if target.startswith("/v1/feed?") and response.is_success:
                 return response.status_code, response.iter_raw()
@@ -30,11 +31,12 @@ class ProxyHandler(BaseHTTPRequestHandler):
         with suppress(OSError, httpx.HTTPError), ExitStack() as stack:
             status, value = self.server.intercept(node, f"/{path}", forward)
             content = json.dumps(value).encode() if isinstance(value, dict | list) else value
-            self.send_response(status)
-            if isinstance(content, bytes):
-                self.send_header("Content-Length", str(len(content)))
-                content = [content]
-            self.end_headers()
+            if status is not None:
+                self.send_response(status)
+                if isinstance(content, bytes):
+                    self.send_header("Content-Length", str(len(content)))
+                    content = [content]
+                self.end_headers()
             for chunk in content:
                 self.server.write_body(self.wfile, chunk)
 
@@ -48,7 +50,8 @@ class ProxyHandler(BaseHTTPRequestHandler):
 class Proxy(ThreadingHTTPServer):
     """A test replaces `intercept(node, path, forward)`, which returns a status and a body.
 
-    The body is a JSON value, or bytes, or for the streamed feed an iterator of bytes. `forward` accepts another path.
+    The body is a JSON value, or bytes, or for the streamed feed an iterator of bytes. `forward` accepts another path,
+    and another `Accept` header. With the status `None`, the body is an iterator of the whole response's bytes.
     """
 
     request_queue_size = 128

@@ -2,6 +2,7 @@
 
 import json
 import threading
+from contextlib import contextmanager
 from dataclasses import replace
 from datetime import timedelta
 from decimal import Decimal
@@ -16,20 +17,33 @@ def list_outcomes(submission):
     return [resolution.outcome for resolution in submission.get_resolutions()]
 
 
-def submit_until_accepted(client, proxy, trades):
-    """Returns once a producer has accepted the batch, whose result the client has not seen yet."""
-    is_accepted = threading.Event()
+@contextmanager
+def submit_without_results(client, proxy, trades):
+    """Yields a submission whose batch a producer has accepted. The client's feed is held until the context ends."""
+    is_sent, is_accepted, is_released = (threading.Event() for _ in range(3))
 
-    def record_acceptance(node, path, forward):
-        response = forward()
-        if path == "/v1/batches" and response[0] == 202:
+    def hold_frames(frames):
+        for frame in frames:
+            if is_sent.is_set():
+                is_released.wait()
+            yield frame
+
+    def intercept(node, path, forward):
+        if path == "/v1/batches":
+            is_sent.set()
+        status, value = forward()
+        if path == "/v1/batches" and status == 202:
             is_accepted.set()
-        return response
+        return status, hold_frames(value) if path.startswith("/v1/feed?") and status == 200 else value
 
-    proxy.intercept = record_acceptance
-    submission = client.submit(trades, timeout_s=0)
-    assert is_accepted.wait(60)
-    return submission
+    proxy.intercept = intercept
+    try:
+        submission = client.submit(trades, timeout_s=0)
+        assert is_accepted.wait(60)
+        yield submission
+        assert set(list_outcomes(submission)) == {"unknown"}
+    finally:
+        is_released.set()
 
 
 def test_trade_settles_when_both_parties_confirm(create_client):
@@ -72,8 +86,9 @@ def test_corrected_trade_settles_and_its_earlier_terms_conflict(create_client, p
     buyer = create_client("utility-000", endpoints=proxy.endpoints)
     trade = create_trade()
     correction = replace(trade, price_per_mwh=Decimal("-3.25"))
-    earlier_submission = submit_until_accepted(buyer, proxy, [trade])
-    buyer.submit([correction], replace=True)
+    with submit_without_results(buyer, proxy, [trade]) as earlier_submission:
+        replacement = buyer.submit([correction], 0, replace=True)
+    assert replacement.wait_until_executed()[0].outcome == "pending"
     assert list_outcomes(earlier_submission) == ["pending"]
     assert list_outcomes(create_client("utility-001").submit([correction])) == ["settled"]
     assert earlier_submission.wait_until_resolved()[0].outcome == "conflict"
@@ -127,8 +142,9 @@ def test_withdrawal_follows_its_confirmation_and_returns_the_result_that_came_fi
     settled = create_trade()
     unknown = create_trade()
     seller.submit([settled])
-    confirmation = submit_until_accepted(buyer, proxy, [withdrawn, settled])
-    withdrawal = buyer.withdraw([withdrawn, settled, unknown])
+    with submit_without_results(buyer, proxy, [withdrawn, settled]) as confirmation:
+        withdrawal = buyer.withdraw([withdrawn, settled, unknown], 0)
+    withdrawal.wait_until_executed()
     assert list_outcomes(withdrawal) == ["withdrawn", "settled", "not_pending"]
     result = withdrawal.get_resolutions()[0].result
     assert confirmation.wait_until_resolved()[0].result == result

@@ -9,12 +9,19 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 
 from devnet import BINARY, DELIVERY_START, create_trade, run_command, start_devnet
 from hinterland import Chain, Client, UnavailableError
+from proxy import start_proxy
+
+
+def generate_endless_response(prefix: bytes, repeated: bytes):
+    for data in itertools.chain([prefix], itertools.repeat(repeated)):
+        yield data
+        time.sleep(0.01)
 
 
 @contextmanager
@@ -25,9 +32,8 @@ def serve_endlessly(prefix: bytes, repeated: bytes):
         def handle(self):
             with suppress(OSError):
                 self.request.recv(65536)
-                for data in itertools.chain([prefix], itertools.repeat(repeated)):
+                for data in generate_endless_response(prefix, repeated):
                     self.request.sendall(data)
-                    time.sleep(0.01)
 
     # On exit it waits for its handlers, so the client must close every connection.
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
@@ -79,6 +85,24 @@ def test_lookup_passes_paused_validators(archived_devnet):
                 assert client.find_trade("utility-000", "utility-001", trade_id).status == expected
 
 
+@pytest.mark.parametrize(("trade_id", "expected"), [("known", "settled"), ("other", "unknown")])
+def test_lookup_passes_silent_validators_that_are_asked_first(archived_devnet, trade_id, expected):
+    validators, is_released = [], threading.Event()
+
+    def hold_first_validators(node, path, forward):
+        if path.startswith("/v1/trades") and node.startswith("validator"):
+            validators.append(node)
+            if node in list(dict.fromkeys(validators))[:3]:
+                is_released.wait()
+        return forward()
+
+    with start_proxy(archived_devnet) as proxy, ExitStack() as stack:
+        stack.callback(is_released.set)
+        proxy.intercept = hold_first_validators
+        with archived_devnet.create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=8) as client:
+            assert client.find_trade("utility-000", "utility-001", trade_id).status == expected
+
+
 def test_statement_passes_a_paused_archive(archived_devnet):
     with archived_devnet.pause_nodes("archive-0"):
         output = run_statement(archived_devnet, archived_devnet.directory / "genesis.json", "--timeout-s", "600")
@@ -101,7 +125,7 @@ def test_statement_passes_an_archive_whose_page_never_ends(archived_devnet, tmp_
     [(b"", b"HTTP/1.1 102 Processing\r\n\r\n"), (b"HTTP/1.1 200 OK\r\nPadding: ", b"x")],
     ids=["1xx", "endless header"],
 )
-def test_node_cannot_hold_a_call(devnet, prefix, repeated):
+def test_node_cannot_hold_a_call(devnet, proxy, prefix, repeated):
     with serve_endlessly(prefix, repeated) as url:
         with devnet.create_client("exchange", endpoints={"producer-0": url, "producer-1": url}) as client:
             assert client.submit([create_trade()], timeout_s=1).get_resolutions()[0].outcome == "unknown"
@@ -110,6 +134,12 @@ def test_node_cannot_hold_a_call(devnet, prefix, repeated):
         )
         with client, pytest.raises(UnavailableError) as error:
             client.get_account()
+    assert any(node.startswith("validator") for node in error.value.node_errors)
+    with devnet.create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=3) as running_client:
+        running_client.synchronize_height()
+        proxy.intercept = lambda *_: (None, generate_endless_response(prefix, repeated))
+        with pytest.raises(UnavailableError) as error:
+            running_client.get_account()
     assert any(node.startswith("validator") for node in error.value.node_errors)
 
 
@@ -165,23 +195,19 @@ def test_one_live_url_of_any_role_leads_to_the_current_nodes(replaced_devnet, en
 )
 def test_endless_response_of_the_preferred_validator_does_not_hold_a_read(devnet, proxy, chunk):
     """The other nodes fail at first, so they must also be asked again."""
-    failed_nodes = set()
+    nodes = []
 
-    def fail_once(node, path, forward):
-        if not path.startswith("/v1/directory") or node in failed_nodes:
+    def intercept(node, path, forward):
+        if not path.startswith("/v1/directory"):
             return forward()
-        failed_nodes.add(node)
-        return 503, {"code": "height_not_reached", "message": ""}
+        nodes.append(node)
+        if node == nodes[0]:
+            return None, generate_endless_response(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", chunk)
+        return forward() if nodes.count(node) > 1 else (503, {"code": "height_not_reached", "message": ""})
 
-    proxy.intercept = fail_once
-    with (
-        serve_endlessly(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", chunk) as url,
-    ):
-        # Each client prefers a random validator, and all reach this one once the others have failed.
-        for _ in range(3):
-            failed_nodes.clear()
-            with devnet.create_client("exchange", endpoints=proxy.endpoints | {"validator-0": url}) as client:
-                assert client.submit([create_trade()]).get_resolutions()[0].outcome == "settled"
+    proxy.intercept = intercept
+    with devnet.create_client("exchange", endpoints=proxy.endpoints, read_timeout_s=20) as client:
+        assert client.submit([create_trade()]).get_resolutions()[0].outcome == "settled"
 
 
 @pytest.mark.parametrize(

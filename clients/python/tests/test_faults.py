@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from binary_pages import encode_feed_page, hide_leaves
 from devnet import create_trade, start_devnet
 from hinterland import Chain, Client, UnavailableError
 from proxy import start_proxy
@@ -140,16 +141,53 @@ def test_altered_feed_is_read_again_from_another_node(create_client, proxy, alte
 
 
 @pytest.mark.parametrize(
+    ("hides_result", "hides_summary"), [(False, False), (True, False), (True, True)], ids=["none", "result", "both"]
+)
+def test_feed_that_hides_a_result_behind_a_valid_proof_is_refused(
+    devnet, create_client, proxy, hides_result, hides_summary
+):
+    exchange = create_client("exchange")
+    first, second = (item.result for item in exchange.submit([create_trade(), create_trade()]).get_resolutions())
+    chain = devnet.load_chain()
+
+    def hide_result(path, forward):
+        status, page = forward(accept="application/json")
+        if status != 200:
+            return status, page
+        proof = page["blocks"][0]["proven_results"]
+        hidden_indexes = [second.leaf_index] * hides_result + [proof["summary"]["leaf_index"]] * hides_summary
+        hide_leaves(chain, proof, hidden_indexes)
+        return status, encode_feed_page(page)
+
+    def read_results(**options):
+        client = create_client("exchange", endpoints=proxy.endpoints, verified_height=first.height, **options)
+        return next(client.read_feed(first.height - 1)).results
+
+    proxy.intercept = lambda node, path, forward: hide_result(path, forward) if "/feed/page" in path else forward()
+    if not hides_result:
+        assert read_results() == [first, second]
+        return
+    with pytest.raises(UnavailableError, match="summary" if hides_summary else "number of results"):
+        read_results(read_timeout_s=0)
+    nodes = replace_first_response(proxy, "/v1/feed/page", hide_result)
+    assert read_results() == [first, second]
+    assert len(nodes) >= 2
+
+
+@pytest.mark.parametrize(
     ("path_prefix", "length", "read"),
     [
         ("/v1/accounts", 1 << 20, lambda client: client.get_account()),
         ("/v1/accounts", 8 << 20, lambda client: client.get_account(with_positions=True)),
         ("/v1/trades", 1 << 20, lambda client: client.find_trade("utility-000", "utility-001", "a")),
+        ("/v1/feed/page", 20_000_000, lambda client: next(client.read_feed())),
     ],
-    ids=["account", "positions", "trade"],
+    ids=["account", "positions", "trade", "page"],
 )
 def test_response_beyond_the_limit_of_its_route_is_refused(create_client, proxy, path_prefix, length, read):
     def intercept(node, path, forward):
+        if path.startswith(path_prefix) and "/feed" in path:
+            return 200, encode_feed_page({"height": 1, "next_height": 2, "blocks": []}) + bytes(length)
         if path.startswith(path_prefix):
             return 200, {"padding": " " * length}
         return forward()
@@ -190,3 +228,48 @@ def test_empty_blocks_of_a_page_are_proven_by_the_next_header(devnet, create_cli
     nodes = replace_first_response(proxy, "/v1/feed/page", alter_page)
     assert list(itertools.islice(create_client("utility-006", endpoints=proxy.endpoints).read_feed(), 5)) == expected
     assert len(nodes) >= 2
+
+
+def shorten_pages(proxy):
+    """Makes every page of the feed end after one block. Returns the nodes that have sent one.
+
+    After each short page the client chooses at random from at least two nodes, so a test allows 30 pages.
+    """
+    nodes = []
+
+    def intercept(node, path, forward):
+        if not path.startswith("/v1/feed/page"):
+            return forward()
+        status, page = forward(accept="application/json")
+        if status != 200:
+            return status, page
+        nodes.append(node)
+        return status, encode_feed_page(page | {"blocks": page["blocks"][:1]})
+
+    proxy.intercept = intercept
+    return nodes
+
+
+def test_node_that_sends_one_block_per_page_does_not_stay_preferred(create_client, proxy):
+    next(block for block in create_client("utility-006").read_feed(follow=True) if block.height == 35)
+    nodes = shorten_pages(proxy)
+    feed = create_client("utility-006", endpoints=proxy.endpoints).read_feed()
+    assert any(len(set(nodes)) > 1 for _ in itertools.islice(feed, 30))
+
+
+def test_node_that_serves_only_old_blocks_does_not_hold_a_followed_feed(create_client, proxy):
+    client = create_client("utility-006", endpoints=proxy.endpoints)
+    feed = client.read_feed(client.get_account().height, follow=True)
+    height = next(block for block in feed if block.height == client.verified_height).height
+    # The reader is 7 s behind, and has verified no later height.
+    next(block for block in create_client("utility-006").read_feed(height, follow=True) if block.height > height + 35)
+    nodes = shorten_pages(proxy)
+    assert any(len(set(nodes)) > 1 for _ in itertools.islice(feed, 30))
+
+
+def test_feed_has_the_longest_trades(create_client):
+    client = create_client("exchange")
+    trades = [create_trade(trade_id=f"{index:03}" + "\U00010000" * 97) for index in range(200)]
+    results = [resolution.result for resolution in client.submit(trades).get_resolutions()]
+    blocks = client.read_feed(min(result.height for result in results) - 1)
+    assert [result for block in blocks for result in block.results] == results

@@ -1,5 +1,7 @@
 """`find_trade` against nodes that disagree."""
 
+import itertools
+
 import pytest
 
 from devnet import create_trade, start_devnet
@@ -27,6 +29,26 @@ def test_one_validator_cannot_alter_or_hide_a_pending_confirmation(create_client
             with create_client("utility-000", endpoints=proxy.endpoints) as client:
                 status = client.find_trade(*trade.identity)
             assert (status.pending, status.is_proven) == (Confirmation(trade.seller, trade), False)
+
+
+@pytest.mark.parametrize(("status", "code"), [(404, "unknown_trade"), (403, "forbidden"), (410, "pruned")])
+def test_refusal_of_one_of_the_first_two_validators_changes_no_lookup(create_client, proxy, status, code):
+    trades = {expected: create_trade() for expected in ("settled", "pending", "unknown")}
+    create_client("exchange").submit([trades["settled"]])
+    create_client("utility-001").submit([trades["pending"]])
+    client = create_client("utility-000", endpoints=proxy.endpoints)
+    for (expected, trade), faulty_index in itertools.product(trades.items(), range(2)):
+        nodes = []
+
+        def intercept(node, path, forward, nodes=nodes, faulty_index=faulty_index):
+            if not path.startswith("/v1/trades"):
+                return forward()
+            nodes.append(node)
+            is_faulty = list(dict.fromkeys(nodes)).index(node) == faulty_index
+            return (status, {"code": code, "message": ""}) if is_faulty else forward()
+
+        proxy.intercept = intercept
+        assert client.find_trade(*trade.identity).status == expected
 
 
 def test_lookup_needs_an_archive_that_was_added_after_genesis():

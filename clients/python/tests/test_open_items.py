@@ -6,11 +6,18 @@ from decimal import Decimal
 
 import pytest
 
-from devnet import create_trade
+from devnet import create_trade, start_devnet
 from hinterland import OpenItem, UnavailableError
 
 TRADE = create_trade()
 MISMATCH = OpenItem(TRADE.buyer, TRADE, replace(TRADE, price_per_mwh=Decimal(1)))
+
+
+@pytest.fixture(scope="module")
+def devnet():
+    """It tolerates two faulty validators."""
+    with start_devnet("--participants", 8, "--block-interval-ms", 200, validator_count=7) as running_devnet:
+        yield running_devnet
 
 
 def create_page(page, items, next_cursor=None):
@@ -52,14 +59,18 @@ def list_open_items(create_client, proxy):
         ([], ([MISMATCH], None)),
     ],
 )
-def test_faulty_validator_cannot_hide_invent_alter_or_prolong_the_open_items(list_open_items, expected, faulty_content):
-    for faulty_node in (f"validator-{index}" for index in range(4)):
-        assert (
-            list_open_items(
-                lambda node, faulty_node=faulty_node: faulty_content if node == faulty_node else (expected, None)
-            )
-            == expected
-        )
+@pytest.mark.parametrize("faulty_count", [1, 2])
+def test_faulty_validators_cannot_hide_invent_alter_or_prolong_the_open_items(
+    list_open_items, expected, faulty_content, faulty_count
+):
+    """The validators that are asked first are the faulty ones, and they agree."""
+    nodes = []
+
+    def select_content(node):
+        nodes.append(node)
+        return faulty_content if node in list(dict.fromkeys(nodes))[:faulty_count] else (expected, None)
+
+    assert list_open_items(select_content) == expected
 
 
 def test_producers_do_not_confirm_open_items(list_open_items):

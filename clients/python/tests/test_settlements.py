@@ -5,11 +5,13 @@ from decimal import Decimal
 
 import pytest
 
+from binary_pages import encode_settlement_page
 from devnet import DELIVERY_START, create_trade, start_devnet
 from hinterland import AccessDeniedError, InvalidValueError, UnavailableError, verify_receipt
 
 DAY = DELIVERY_START.date()
 ARCHIVES = ("archive-0", "archive-1")
+WRONG_HASH = "do not hash to the proven heads"
 
 
 @pytest.fixture(scope="module")
@@ -80,19 +82,33 @@ def test_lookup_finds_a_result_that_all_archives_deny(create_client, proxy, resu
 @pytest.mark.parametrize(
     ("route", "alter", "expected"),
     [
-        ("/settlements", lambda page: page.replace(b"zone-0", b"zone-1", 1), "do not hash to the proven heads"),
-        ("/settlements", lambda page: page.replace(b"utility-001", b"utility-002"), "do not hash to the proven heads"),
+        ("/settlements", lambda page: page["blocks"].clear(), "omits 4 settled trades"),
+        ("/settlements", lambda page: page["blocks"][0]["trades"].pop(), "omits 1 settled trades"),
+        ("/settlements", lambda page: page["blocks"][0]["trades"].reverse(), WRONG_HASH),
+        ("/settlements", lambda page: page["blocks"][0]["trades"][0].update(zone="zone-1"), WRONG_HASH),
+        ("/settlements", lambda page: page["blocks"][0]["trades"][0].update(seller="utility-002"), WRONG_HASH),
+        ("/settlements", lambda page: page["blocks"][0].update(timestamp_ms=1), WRONG_HASH),
+        ("/settlements", lambda page: page["blocks"][1].update(height=page["blocks"][0]["height"]), WRONG_HASH),
+        ("/settlements", lambda page: page["blocks"][0].update(height=1), "heights of its blocks decrease"),
+        (
+            "/settlements",
+            lambda page: page.update(next_height=page["blocks"][0]["height"]),
+            "heights of its blocks decrease",
+        ),
+        ("/settlements", lambda page: page.update(next_height=1, blocks=[]), "no progress"),
         ("/heads", lambda response: response["proof"]["heads"].pop(0), "state_root"),
         ("/heads", lambda response: response["proof"]["coverage"].update(first_height=2), "state_root"),
     ],
 )
 def test_list_fails_if_every_node_lies(create_client, proxy, results, route, alter, expected):
     def falsify(node, path, forward):
-        status, value = forward()
-        if route not in path or status != 200:
+        if route not in path:
+            return forward()
+        status, value = forward(accept="application/json")
+        if status != 200:
             return status, value
-        altered = alter(value)
-        return status, altered if isinstance(value, bytes) else value
+        alter(value)
+        return status, encode_settlement_page(value) if route == "/settlements" else value
 
     proxy.intercept = falsify
     client = create_client("utility-000", endpoints=proxy.endpoints, read_timeout_s=0)

@@ -5,13 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from datetime import UTC, datetime
 from decimal import Decimal
+from unittest.mock import Mock, patch
 
 import pytest
 
 from devnet import create_trade, run_command, start_devnet
-from hinterland import KeyRefusedError
-from hinterland.submission import select_timeout_ms
+from hinterland import Chain, Client, KeyRefusedError
 from test_client import list_outcomes
+from test_vectors import GENESIS, SIGNER
 
 
 @pytest.fixture(scope="module")
@@ -145,11 +146,22 @@ def test_feed_passes_refused_trades_of_any_delivery(create_client):
     assert list(client.read_feed())[-1].height >= height
 
 
+@pytest.mark.parametrize("method_name", ["submit", "withdraw", "wait_until_executed", "wait_until_resolved"])
 @pytest.mark.parametrize(
-    ("block_interval_ms", "timeout_s", "expected_ms"), [(500, None, 60_000), (60_000, None, 240_000), (60_000, 5, 5000)]
+    ("block_interval_ms", "options", "expected_s"), [(500, {}, 60), (60_000, {}, 240), (60_000, {"timeout_s": 5}, 5)]
 )
-def test_default_timeout_covers_four_long_blocks(block_interval_ms, timeout_s, expected_ms):
-    assert select_timeout_ms(block_interval_ms, timeout_s) == expected_ms
+def test_default_timeout_covers_four_long_blocks(method_name, block_interval_ms, options, expected_s):
+    chain = Chain(GENESIS | {"parameters": GENESIS["parameters"] | {"block_interval_ms": block_interval_ms}})
+    task = Mock(**{"take_completion.return_value": (False, "[null, []]", [])})
+    start_task = Mock(return_value=task)
+    native = Mock(start_submission=start_task, start_wait=start_task, **{"list_epoch_proofs.return_value": []})
+    client = Client(chain, SIGNER)
+    with patch("hinterland._native.Connection", return_value=native):
+        if hasattr(client, method_name):
+            getattr(client, method_name)([], **options)
+        else:
+            getattr(client.submit([], 0), method_name)(**options)
+    assert start_task.call_args.args[-1] == 1000 * expected_s
 
 
 def test_refusal_for_quota_is_reported_if_nothing_can_release_it(devnet, create_client):
