@@ -13,6 +13,7 @@ use hinterland_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::deferred::{DeferredStates, remove_files};
+use crate::lock::FileLock;
 use crate::{Contradiction, TrustState, TrustedBlock};
 
 /// The name of the trust file in a devnet's directory.
@@ -115,7 +116,7 @@ pub struct Import {
     pub backup: Option<PathBuf>,
 }
 
-/// Writers hold `flock` on `PATH.lock` and replace the file by a rename, so readers need no lock. If
+/// Writers hold a lock on `PATH.lock` and replace the file by a rename, so readers need no lock. If
 /// the path is a symbolic link, both apply to its target. A writer that does not get the lock leaves its
 /// state in `PATH.deferred`, which counts as part of the file.
 #[derive(Debug, Clone)]
@@ -263,19 +264,11 @@ impl TrustFile {
     /// Returns `None` if another writer holds the lock throughout `timeout`.
     fn try_lock(&self, timeout: Duration) -> Result<Option<FileLock>, TrustError> {
         let acquire = || {
-            let lock = File::options()
-                .create(true)
-                .append(true)
-                .open(resolve_symbolic_links(&self.path).with_added_extension("lock"))?;
-            let deadline = Instant::now() + timeout;
+            let (path, deadline) = (resolve_symbolic_links(&self.path), Instant::now() + timeout);
             loop {
-                match lock.try_lock() {
-                    Ok(()) => return Ok(Some(FileLock(lock))),
-                    Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
-                        std::thread::sleep(LOCK_RETRY_DELAY)
-                    }
-                    Err(TryLockError::WouldBlock) => return Ok(None),
-                    Err(TryLockError::Error(error)) => return Err(error),
+                match FileLock::try_acquire(&path)? {
+                    None if Instant::now() < deadline => std::thread::sleep(LOCK_RETRY_DELAY),
+                    lock => return Ok(lock),
                 }
             }
         };
@@ -288,15 +281,6 @@ impl TrustFile {
 
     fn create_error(&self, contradiction: Contradiction) -> TrustError {
         TrustError::Contradiction { path: self.path.clone(), contradiction }
-    }
-}
-
-struct FileLock(File);
-
-impl Drop for FileLock {
-    /// A forked child shares the descriptor, so closing it may not release the lock.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
     }
 }
 
