@@ -11,7 +11,11 @@ The Python package had its own routing, retries, results and quorum reads, in ab
 |---|---|
 | Block in Rust without the GIL, and use `pyo3-async-runtimes` for asyncio | Rejected without building it. Ctrl-C needs polling, there are two paths per call, and a Tokio thread that takes the GIL can meet an interpreter that is exiting |
 | One socket pair per call, for `select` and `add_reader` | Rejected without building it. 10,000 concurrent coroutines would need 20,000 descriptors |
-| One queue per process, from which a daemon thread completes `concurrent.futures.Future`s | Chosen. No Rust thread calls Python, so Ctrl-C, cancellation and the exit are Python's own. Both forms share every call |
+| One queue per process, from which a daemon thread completes `concurrent.futures.Future`s | Chosen at first, in `af0a0121`. It [hung](../bugs/python-calls-hang-in-servers.md) wherever the host restricts or replaces threads |
+| One eventfd per blocking call, and one per event loop | Chosen. No Rust thread calls Python, and the caller waits in `select.poll` or `add_reader`, which gevent patches. Both forms share every call |
+
+A descriptor exists only during a wait, so a daemon has none to close between calls. At the limit on open files a wait polls every 10 ms, because its trades are already on their way.
+Only the conversion of over 500 items for asyncio uses a Python thread, and it runs on the loop if none can start.
 
 Each client has its own runtime with two threads. `close` can then end everything of one client, and a thread-local tells whose node an error in the trace belongs to, which fills `node_errors`.
 
@@ -25,7 +29,7 @@ Checking the process id and starting a new runtime is not enough. These were fou
 |---|---|---|
 | The inherited runtime | Its drop joins absent threads, and removes the parent's sockets from the shared epoll instance | It is leaked |
 | The statics of the trust store, the DNS cache and the proxy's failure | A held mutex, a writer or a lookup that never ends | `ProcessLocal` |
-| The `flock` of the trust file | The child's copy of the descriptor keeps the lock after the parent closes its own | An explicit unlock |
+| The `flock` of the trust file | The child's copy of the descriptor keeps the lock after the parent closes its own | An explicit unlock, which [did not suffice](../bugs/daemon-keeps-trust-lock.md) |
 | The thread-local generator of `rand` | It is not reseeded, so two processes would draw the same session id and nonces | All client code runs on the runtime's threads, which are new |
 
 ## What the Rust client lacked
@@ -80,7 +84,7 @@ That is 49%, 52% and 70% of the Rust rate, so one run missed the goal of half. T
 ## The build
 
 maturin builds with the features of one package, so it would compile the dependencies again after `cargo test`. The first idea, an integration test that makes `cargo test` build the module, failed: Cargo builds no `cdylib`
-for tests. `cargo build --workspace --lib --bins --examples` has the same features as the tests, and compiles only the binding. A wheel therefore is not built in CI. One from Python 3.11 passed the tests of processes and asyncio
+for tests. `cargo build --workspace --lib --bins --examples` has the same features as the tests, and compiles only the binding. The binding is now [built alone](../bugs/python-daemon-reads-application-socket.md) after all. A wheel therefore is not built in CI. One from Python 3.11 passed the tests of processes and asyncio
 under 3.13, and an installation from a git URL settled a trade. That build took 2 min 39 s with 4 jobs.
 
 On 2 cores, the tests take 163 s in four processes. They took 345 s in one, beside other load.

@@ -2,22 +2,33 @@
 
 import asyncio
 import atexit
+import fcntl
 import gc
+import itertools
+import json
+import logging
 import multiprocessing
 import os
+import pickle
 import resource
+import shutil
 import signal
+import socket
 import sys
 import tempfile
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
-from devnet import Devnet, create_trade
-from hinterland import AsyncClient, Client, InvalidTradeError, UnavailableError, verify_receipt
+import daemon
+
+import hinterland
+from devnet import Devnet, create_trade, run_command
+from hinterland import AsyncClient, Chain, Client, InvalidTradeError, UnavailableError, verify_receipt
+from test_vectors import GENESIS, RECEIPTS
 
 
 def settle_trade(client, trade):
@@ -71,7 +82,7 @@ def drop_clients(devnet):
 
 
 def share_low_descriptor_limit(devnet):
-    """A client needs 4 descriptors. The limit is too low for each to also keep connections to 3 or 4 validators."""
+    """A client needs 3 descriptors. The limit is too low for each to also keep connections to 3 or 4 validators."""
     client_count, descriptor_limit = 40, 270
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     with ExitStack() as stack:
@@ -159,6 +170,169 @@ def use_process_pools(devnet):
                 error = executor.submit(client.submit, [create_trade(), create_trade(zone="absent")]).exception()
                 assert (type(error), error.index) == (InvalidTradeError, 1)
                 assert "get_resolutions" in str(executor.submit(client.submit, []).exception())
+
+
+def run_daemon(devnet):
+    """The daemon closes the inherited descriptors, and its own sockets get their numbers."""
+    with devnet.create_client("exchange") as client:
+        client.get_account()
+    buyer = devnet.create_client("utility-000")
+    submission = buyer.submit([create_trade()])
+    watcher = buyer.watch_open_items()
+    next(watcher)
+    max_descriptor = max(map(int, os.listdir("/proc/self/fd")))
+    with daemon.DaemonContext(detach_process=True, stdout=sys.stdout, stderr=sys.stderr):
+        pairs = [socket.socketpair() for _ in range(max_descriptor)]
+        sockets = list(itertools.chain(*pairs))
+        del buyer, submission, watcher
+        gc.collect()
+        with client:
+            client.get_account()
+            for sender in sockets:
+                sender.send(b"message")
+            settle_trade(client, create_trade())
+        assert {receiver.recv(100, socket.MSG_DONTWAIT) for receiver in sockets} == {b"message"}
+        print("settled")
+
+
+def detach_during_trust_write(devnet):
+    """The parent exits while it holds the lock of the trust file, which the child inherits."""
+    os.environ["XDG_STATE_HOME"] = tempfile.mkdtemp(dir=devnet.directory)
+    genesis_file = shutil.copy(devnet.directory / "genesis.json", os.environ["XDG_STATE_HOME"])
+    chain = Chain.load(genesis_file)
+    chain.trust_file.parent.mkdir(parents=True)
+    # The writer blocks when it opens its temporary file.
+    os.mkfifo(fifo_path := f"{chain.trust_file}.tmp")
+    client = Client(chain, devnet.load_signer("exchange"))
+    client.get_account()
+    while not is_file_locked(f"{chain.trust_file}.lock"):
+        time.sleep(0.01)
+    read_descriptor, write_descriptor = os.pipe()
+    if os.fork():
+        os._exit(0)
+    os.close(write_descriptor)
+    # The pipe ends with the parent.
+    os.read(read_descriptor, 1)
+    assert is_file_locked(f"{chain.trust_file}.lock")
+    os.unlink(fifo_path)
+    certificate_file = Path(genesis_file).with_name("certificate.json")
+    certificate_file.write_text('{"epoch_proofs": []}')
+    run_command("trust", "import", "--genesis", genesis_file, certificate_file)
+    with client:
+        result = settle_trade(client, create_trade()).result
+    assert json.loads(chain.trust_file.read_text())["latest_block"]["height"] >= result.height
+    print(result.outcome)
+
+
+def is_file_locked(path):
+    with open(path, "a") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+def fork_during_wait(devnet):
+    """A fork in a signal handler, or in another greenlet, continues the wait in both processes."""
+    parent_id = os.getpid()
+
+    def fork_and_withdraw(*_):
+        if child_id := os.fork():
+            assert os.waitpid(child_id, 0)[1] == 0
+            client.withdraw([trade])
+
+    with devnet.create_client("utility-000") as client:
+        submission = client.submit([trade := create_trade()])
+        signal.signal(signal.SIGALRM, fork_and_withdraw)
+        signal.setitimer(signal.ITIMER_REAL, 0.2)
+        try:
+            outcome = submission.wait_until_resolved()[0].outcome
+        except UnavailableError as error:
+            outcome = str(error)
+        assert ("withdrawn" if os.getpid() == parent_id else "forked") in outcome
+
+
+def call_from_every_line(devnet):
+    """A signal handler may run between any two lines of a call. A trace function stands for it."""
+    client = devnet.create_client("exchange")
+    visited_lines = set()
+
+    def call_client(frame, event, _):
+        if not frame.f_code.co_filename.startswith(os.path.dirname(hinterland.__file__)):
+            return None
+        if (line := (frame.f_code, frame.f_lineno)) not in visited_lines:
+            visited_lines.add(line)
+            assert client.get_account().participant == "exchange"
+            pickle.dumps(chain)
+        return call_client
+
+    chain = Chain(GENESIS)
+    sys.settrace(call_client)
+    client.get_account()
+    chain.add_epoch_proof(RECEIPTS["valid"]["epoch_2"]["epoch_proofs"][0])
+    sys.settrace(None)
+    assert threading.enumerate() == [threading.main_thread()]
+
+
+def close_in_signal_handler(devnet):
+    client = devnet.create_client("utility-000")
+    submission = client.submit([create_trade()])
+    signal.signal(signal.SIGALRM, lambda *_: client.close())
+    signal.setitimer(signal.ITIMER_REAL, 0.2)
+    assert "closed" in wait_for_failure(submission.wait_until_resolved)
+
+
+def wait_for_blocked_signal(devnet):
+    """The kernel gives the signal to any thread that does not block it, and the default action ends the process."""
+    with devnet.create_client("exchange") as client:
+        settle_trade(client, create_trade())
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        os.kill(os.getpid(), signal.SIGTERM)
+        assert signal.sigwait([signal.SIGTERM]) == signal.SIGTERM
+
+
+def wait_without_free_descriptors(devnet):
+    async def wait_for_timeout():
+        submission = await async_client.submit([create_trade()])
+        with exhaust_descriptors():
+            return await submission.wait_until_resolved(0.1)
+
+    # A write of the trust file would fail too.
+    os.environ["HINTERLAND_TRUST_FILE"] = "off"
+    async_client = AsyncClient(devnet.load_chain(), devnet.load_signer("utility-000"))
+    assert asyncio.run(wait_for_timeout())[0].outcome == "pending"
+    submission = devnet.create_client("utility-000").submit([create_trade()])
+    with exhaust_descriptors():
+        assert submission.wait_until_resolved(0.1)[0].outcome == "pending"
+
+
+@contextmanager
+def exhaust_descriptors():
+    logging.getLogger("hinterland").disabled = True
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+def submit_after_main_thread(devnet):
+    """The default executor then refuses work. The long list of resolutions is not converted on the loop."""
+
+    async def settle_trades():
+        async with AsyncClient(devnet.load_chain(), devnet.load_signer("exchange")) as client:
+            submission = await client.submit([create_trade() for _ in range(600)])
+            resolutions = await submission.wait_until_resolved()
+        assert await submission.wait_until_resolved() == resolutions
+        print(*{resolution.outcome for resolution in resolutions})
+
+    def run_service():
+        threading.main_thread().join()
+        asyncio.new_event_loop().run_until_complete(settle_trades())
+
+    threading.Thread(target=run_service).start()
 
 
 def interrupt_wait(devnet):

@@ -1,9 +1,12 @@
 """`AsyncClient` against a devnet."""
 
 import asyncio
+import gc
 import inspect
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
@@ -83,3 +86,26 @@ def test_client_outlives_its_loop(devnet):
     heights = [asyncio.run(client.get_account()).height for _ in range(2)]
     asyncio.run(client.close())
     assert heights[0] <= heights[1] <= client.verified_height
+
+
+def test_concurrent_calls_share_one_descriptor_and_need_no_executor(devnet):
+    def count_event_descriptors():
+        paths = Path("/proc/self/fd").iterdir()
+        return sum(path.resolve().name == "anon_inode:[eventfd]" for path in paths)
+
+    async def wait_concurrently():
+        executor = ThreadPoolExecutor()
+        executor.shutdown()
+        asyncio.get_running_loop().set_default_executor(executor)
+        async with create_async_client(devnet, "utility-000") as client:
+            submission = await client.submit([trade := create_trade()])
+            idle_count = count_event_descriptors()
+            waits = [asyncio.create_task(submission.wait_until_resolved()) for _ in range(100)]
+            await asyncio.sleep(0)
+            assert count_event_descriptors() == idle_count + 1
+            await client.withdraw([trade])
+            assert {resolution.outcome for [resolution] in await asyncio.gather(*waits)} == {"withdrawn"}
+            assert count_event_descriptors() == idle_count
+
+    gc.collect()
+    asyncio.run(wait_concurrently())

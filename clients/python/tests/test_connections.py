@@ -4,6 +4,7 @@ import ipaddress
 import os
 import resource
 import ssl
+import subprocess
 import threading
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
@@ -16,6 +17,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from hinterland import InvalidValueError, UnavailableError
+from hinterland.tls_roots import load_default_tls_roots
 from proxy import Proxy
 
 
@@ -46,22 +48,42 @@ def write_certificates(directory):
     (directory / "server.pem").write_bytes(key_text + sign_certificate(server_name, server_key, addresses))
 
 
-def test_client_connects_over_tls_only_to_the_configured_roots(devnet, create_client, tmp_path):
+@pytest.fixture
+def tls_endpoints(devnet, tmp_path):
     write_certificates(tmp_path)
     server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     server_context.load_cert_chain(tmp_path / "server.pem")
     with httpx.Client(trust_env=False) as http:
         proxy = Proxy(devnet, http)
         proxy.socket = server_context.wrap_socket(proxy.socket, server_side=True)
-        endpoints = {name: url.replace("http:", "https:") for name, url in proxy.endpoints.items()}
         with run_server(proxy):
-            for roots in (
-                {"ssl_context": ssl.create_default_context(cafile=tmp_path / "root.pem")},
-                {"tls_roots_file": tmp_path / "root.pem"},
-            ):
-                assert create_client("exchange", endpoints=endpoints, **roots).get_account().participant == "exchange"
-            with pytest.raises(UnavailableError, match="UnknownIssuer"):
-                create_client("exchange", endpoints=endpoints, read_timeout_s=0).get_account()
+            yield {name: url.replace("http:", "https:") for name, url in proxy.endpoints.items()}
+
+
+def test_client_connects_over_tls_only_to_the_configured_roots(tls_endpoints, create_client, tmp_path):
+    for roots in (
+        {"ssl_context": ssl.create_default_context(cafile=tmp_path / "root.pem")},
+        {"tls_roots_file": tmp_path / "root.pem"},
+    ):
+        assert create_client("exchange", endpoints=tls_endpoints, **roots).get_account().participant == "exchange"
+    with pytest.raises(UnavailableError, match="UnknownIssuer"):
+        create_client("exchange", endpoints=tls_endpoints, read_timeout_s=0).get_account()
+
+
+def test_default_roots_include_the_hashed_files_of_the_ca_directories(
+    tls_endpoints, create_client, tmp_path, monkeypatch, request
+):
+    request.addfinalizer(load_default_tls_roots.cache_clear)
+    monkeypatch.setenv("SSL_CERT_DIR", f"{tmp_path / 'absent'}:{tmp_path}")
+    (tmp_path / "00000000.0").symlink_to("absent")
+    (tmp_path / "00000000.1").write_text("not a certificate")
+    load_default_tls_roots.cache_clear()
+    with pytest.raises(UnavailableError, match="UnknownIssuer"):
+        create_client("exchange", endpoints=tls_endpoints, read_timeout_s=0).get_account()
+    subject_hash = subprocess.check_output(["openssl", "x509", "-hash", "-noout", "-in", tmp_path / "root.pem"])
+    (tmp_path / f"{subject_hash.decode().strip()}.0").symlink_to("root.pem")
+    load_default_tls_roots.cache_clear()
+    assert create_client("exchange", endpoints=tls_endpoints).get_account().participant == "exchange"
 
 
 def test_context_without_roots_is_refused(create_client):
@@ -124,7 +146,7 @@ def test_host_header_keeps_the_brackets_of_an_ipv6_literal(devnet, create_client
     assert server.hosts == {host}
 
 
-@pytest.mark.xfail(strict=True, raises=(OSError, UnavailableError), reason="each client's runtime holds 4 descriptors")
+@pytest.mark.xfail(strict=True, raises=(OSError, UnavailableError), reason="each client's runtime holds 3 descriptors")
 def test_idle_clients_leave_descriptors_for_further_clients(create_client):
     clients = [create_client("exchange", read_timeout_s=0) for _ in range(32)]
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

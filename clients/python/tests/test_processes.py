@@ -1,4 +1,4 @@
-"""Threads, descriptors, `fork`, process pools, Ctrl-C and the interpreter's exit, each in a process of its own."""
+"""Threads, descriptors, `fork`, daemons, process pools, signals and the exit, each in a process of its own."""
 
 import os
 import signal
@@ -39,11 +39,23 @@ def start_case(devnet, name):
         "fork_busy_client",
         "exit_forked_interpreter",
         "use_process_pools",
+        "fork_during_wait",
+        "call_from_every_line",
+        "close_in_signal_handler",
+        "wait_for_blocked_signal",
+        "wait_without_free_descriptors",
     ],
 )
 def test_program_succeeds(devnet, name):
     with start_case(devnet, name):
         pass
+
+
+@pytest.mark.parametrize("name", ["run_daemon", "detach_during_trust_write", "submit_after_main_thread"])
+def test_program_settles_after_its_main_thread_has_ended(devnet, name):
+    with start_case(devnet, name) as process:
+        pass
+    assert process.output == "settled\n"
 
 
 @pytest.mark.parametrize("name", ["interrupt_wait", "interrupt_event_loop"])

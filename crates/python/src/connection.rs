@@ -9,16 +9,18 @@ use futures_util::FutureExt;
 use futures_util::future::maybe_done;
 use hinterland_client::{OpenItemWatcher, flush_trust_files};
 use hinterland_types::{Intent, Trade};
+use nix::sys::signal::SigSet;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::task::AbortHandle;
 
-use crate::events::{Event, send_event};
 use crate::failure::{Exception, Failure};
+use crate::notifier::lock_mutex;
+use crate::process_owned::ProcessOwned;
 use crate::reads::{find_earlier_results, run_read};
 use crate::reply::{Reply, format_json};
 use crate::session::Session;
 use crate::submission::Submission;
+use crate::task::Task;
 use crate::trades::{PythonTrade, create_value_error};
 
 /// One thread follows the feed while the other verifies a long response.
@@ -47,7 +49,10 @@ impl Connection {
         let runtime = Builder::new_multi_thread()
             .worker_threads(WORKER_THREAD_COUNT)
             .thread_name("hinterland")
-            .on_thread_start(move || node_errors.attach_thread())
+            .on_thread_start(move || {
+                block_signals();
+                node_errors.attach_thread();
+            })
             .enable_all()
             .build()?;
         let (handle, process_id) = (runtime.handle().clone(), std::process::id());
@@ -71,22 +76,21 @@ impl Connection {
         proofs.iter().flatten().map(format_json).collect()
     }
 
-    fn start_read(&self, task_id: u64, request: String) -> Task {
+    fn start_read(&self, request: String) -> Task {
         let session = self.session.clone();
-        self.spawn_task(task_id, async move {
+        self.spawn_task(async move {
             let request = serde_json::from_str(&request).map_err(Failure::from_invalid_value)?;
             run_read(&session, request).await
         })
     }
 
-    fn start_lookup(&self, task_id: u64, trades: Vec<PythonTrade>) -> Task {
+    fn start_lookup(&self, trades: Vec<PythonTrade>) -> Task {
         let (session, trades) = (self.session.clone(), unwrap_trades(trades));
-        self.spawn_task(task_id, async move { find_earlier_results(&session, &trades).await })
+        self.spawn_task(async move { find_earlier_results(&session, &trades).await })
     }
 
     fn start_submission(
         &self,
-        task_id: u64,
         submission: &Submission,
         trades: Vec<PythonTrade>,
         intent: &str,
@@ -99,7 +103,7 @@ impl Connection {
         // Tasks start in any order. The lock is fair, and the first poll enters its queue.
         let mut queue_guard = Box::pin(maybe_done(self.queue_lock.clone().lock_owned()));
         queue_guard.as_mut().now_or_never();
-        Ok(self.spawn_task(task_id, async move {
+        Ok(self.spawn_task(async move {
             session.connect_client().await?;
             queue_guard.as_mut().await;
             submission.queue_trades(&session, trades, intent, called_at).await?;
@@ -108,66 +112,73 @@ impl Connection {
         }))
     }
 
-    fn start_wait(
-        &self,
-        task_id: u64,
-        submission: &Submission,
-        until_resolved: bool,
-        timeout_ms: u64,
-    ) -> Task {
+    fn start_wait(&self, submission: &Submission, until_resolved: bool, timeout_ms: u64) -> Task {
         let (session, submission) = (self.session.clone(), submission.clone());
         let timeout = Duration::from_millis(timeout_ms);
-        self.spawn_task(task_id, async move {
+        self.spawn_task(async move {
             submission.wait_for_outcomes(&session, until_resolved, timeout).await
         })
     }
 
-    fn start_poll(&self, task_id: u64, watcher: &Watcher, participant: String) -> Task {
-        let (session, watcher) = (self.session.clone(), watcher.0.clone());
-        self.spawn_task(task_id, async move {
+    fn start_poll(&self, watcher: &Watcher, participant: String) -> Task {
+        let (session, watcher) = (self.session.clone(), watcher.0.get().cloned());
+        self.spawn_task(async move {
+            let message = "the watcher belongs to the parent of this forked process";
+            let watcher = watcher.ok_or_else(|| Failure::new(Exception::Unavailable, message))?;
             let participant = participant.parse().map_err(Failure::from_invalid_value)?;
             crate::feed::wait_for_changes(&session, &watcher, participant).await
         })
     }
 
     /// Ends all tasks, closes the sockets and writes the trust file.
-    fn close(&self, py: Python<'_>) {
-        py.detach(|| {
-            if let Some(runtime) = self.take_runtime() {
-                runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    fn start_close(&self, py: Python<'_>) -> Task {
+        let runtime = self.take_runtime();
+        Task::start(Ok(Reply::new(())), |sender| {
+            let close_runtime = move || {
+                block_signals();
+                if let Some(runtime) = runtime {
+                    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+                }
                 flush_trust_files();
-            }
-        });
+                drop(sender);
+            };
+            py.detach(|| {
+                // A failed `spawn` drops `close_runtime`, which shuts the runtime down on this thread.
+                if std::thread::Builder::new().spawn(close_runtime).is_err() {
+                    flush_trust_files();
+                }
+            });
+            None
+        })
     }
 }
 
 impl Connection {
     fn take_runtime(&self) -> Option<Runtime> {
-        self.runtime.lock().unwrap_or_else(PoisonError::into_inner).take()
+        lock_mutex(&self.runtime).take()
     }
 
     fn spawn_task(
         &self,
-        task_id: u64,
         task: impl Future<Output = Result<Reply, Failure>> + Send + 'static,
     ) -> Task {
         let (node_errors, started_at) = (self.session.node_errors.clone(), Instant::now());
         let message = "the client was closed. Its trades may still execute, and submitting them again is safe";
-        let mut completion =
-            Completion { task_id, result: Err(Failure::new(Exception::Unavailable, message)) };
-        let handle = self.handle.spawn(async move {
-            let result = AssertUnwindSafe(task).catch_unwind().await;
-            let mut result = result.unwrap_or_else(|_| {
-                Err(Failure::new(Exception::Hinterland, "the Rust client has panicked"))
+        Task::start(Err(Failure::new(Exception::Unavailable, message)), |sender| {
+            let handle = self.handle.spawn(async move {
+                let result = AssertUnwindSafe(task).catch_unwind().await;
+                let mut result = result.unwrap_or_else(|_| {
+                    Err(Failure::new(Exception::Hinterland, "the Rust client has panicked"))
+                });
+                if let Err(failure) = &mut result {
+                    let latest_errors = std::mem::take(&mut failure.node_errors);
+                    failure.node_errors = node_errors.list_errors_since(started_at);
+                    failure.node_errors.extend(latest_errors);
+                }
+                sender.send_result(result);
             });
-            if let Err(failure) = &mut result {
-                let latest_errors = std::mem::take(&mut failure.node_errors);
-                failure.node_errors = node_errors.list_errors_since(started_at);
-                failure.node_errors.extend(latest_errors);
-            }
-            completion.set_result(result);
-        });
-        Task(handle.abort_handle())
+            Some(handle.abort_handle())
+        })
     }
 }
 
@@ -184,50 +195,23 @@ impl Drop for Connection {
     }
 }
 
+/// Leaves the process's signals to the application's threads. Threads that this one starts inherit the mask.
+fn block_signals() {
+    let _ = SigSet::all().thread_block();
+}
+
 fn unwrap_trades(trades: Vec<PythonTrade>) -> Vec<Trade> {
     trades.into_iter().map(|trade| trade.0).collect()
 }
 
-/// Sends exactly one event for its task, even if that is aborted or never starts.
-struct Completion {
-    task_id: u64,
-    result: Result<Reply, Failure>,
-}
-
-impl Completion {
-    fn set_result(&mut self, result: Result<Reply, Failure>) {
-        self.result = result;
-    }
-}
-
-impl Drop for Completion {
-    fn drop(&mut self) {
-        send_event(match std::mem::replace(&mut self.result, Ok(Reply::new(()))) {
-            Ok(Reply { json, results }) => Event("reply", self.task_id, json, results),
-            Err(failure) => Event("failure", self.task_id, format_json(&failure), Vec::new()),
-        });
-    }
-}
-
-#[pyclass(frozen, module = "hinterland._native")]
-pub struct Task(AbortHandle);
-
-#[pymethods]
-impl Task {
-    fn abort(&self) {
-        self.0.abort();
-    }
-}
-
 /// The open items that `Connection::start_poll` has reported.
 #[pyclass(frozen, module = "hinterland._native")]
-#[derive(Default)]
-pub struct Watcher(Arc<tokio::sync::Mutex<Option<OpenItemWatcher>>>);
+pub struct Watcher(ProcessOwned<Arc<tokio::sync::Mutex<Option<OpenItemWatcher>>>>);
 
 #[pymethods]
 impl Watcher {
     #[new]
     fn new() -> Self {
-        Self::default()
+        Self(ProcessOwned::new(Arc::default()))
     }
 }

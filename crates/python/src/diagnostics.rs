@@ -1,15 +1,22 @@
-//! Passes the client's warnings to Python's `logging`, and keeps each node's latest error.
+//! Queues the client's warnings for Python's `logging`, and keeps each node's latest error.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::{Debug, Write};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
+use hinterland_process_local::ProcessLocal;
+use pyo3::prelude::*;
 use tracing::field::Field;
 use tracing::{Level, Metadata, Subscriber, span};
 
-use crate::events::{Event, send_event};
+use crate::notifier::lock_mutex;
+
+/// Python takes the warnings only during its calls, and loses the oldest beyond this count.
+const MAX_WARNING_COUNT: usize = 1000;
+
+static WARNINGS: ProcessLocal<Mutex<VecDeque<String>>> = ProcessLocal::new(Mutex::default);
 
 thread_local! {
     /// Those of the connection whose runtime owns this thread.
@@ -32,8 +39,13 @@ impl NodeErrors {
     }
 
     fn lock_errors(&self) -> MutexGuard<'_, BTreeMap<String, (Instant, String)>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        lock_mutex(&self.0)
     }
+}
+
+#[pyfunction]
+pub fn take_warnings() -> Vec<String> {
+    std::mem::take(&mut *lock_mutex(WARNINGS.get())).into()
 }
 
 /// The subscriber is global only within this shared library.
@@ -64,7 +76,11 @@ impl Subscriber for EventSubscriber {
         if *event.metadata().level() <= Level::WARN {
             let mut text = fields.remove("message").unwrap_or_default();
             fields.iter().for_each(|(name, value)| _ = write!(text, "; {name}: {value}"));
-            send_event(Event("warning", 0, text, Vec::new()));
+            let mut warnings = lock_mutex(WARNINGS.get());
+            if warnings.len() == MAX_WARNING_COUNT {
+                warnings.pop_front();
+            }
+            warnings.push_back(text);
         }
     }
 

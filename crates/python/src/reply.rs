@@ -63,6 +63,12 @@ impl ProvenResult {
             Source::Receipt(receipt) => format_json(receipt),
         }
     }
+
+    /// `dataclasses.asdict` copies the fields of a `FinalResult` one by one.
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, (String,))> {
+        let class = py.import("hinterland.results")?.getattr("_StoredReceipt")?;
+        Ok((class, (self.format_receipt(),)))
+    }
 }
 
 type Strings<'py> = Vec<Bound<'py, PyString>>;

@@ -1,6 +1,6 @@
 //! The outcomes of the trades of one call.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use hinterland_client::{Client, Resolution, Updates};
@@ -10,6 +10,7 @@ use pyo3::types::PyString;
 use tokio::sync::{Notify, mpsc};
 
 use crate::failure::{Exception, Failure};
+use crate::notifier::lock_mutex;
 use crate::reply::{ProvenResult, Reply};
 use crate::session::{Session, convert_submit_error};
 use crate::trades::{check_trades, find_first_indexes};
@@ -122,13 +123,14 @@ impl Submission {
         let (mut outcomes, mut indexes, mut results) = (Vec::new(), Vec::new(), Vec::new());
         for (index, &first_index) in state.first_indexes.iter().enumerate() {
             let trade = &state.trades[first_index];
-            outcomes.push(PyString::intern(py, &trade.format_outcome()));
+            outcomes.push(trade.format_outcome());
             if let TradeState::Resolved(Resolution::Final(result)) = trade {
                 indexes.push(index);
                 results.push(result.clone().into());
             }
         }
-        (outcomes, indexes, results)
+        drop(state);
+        (outcomes.iter().map(|outcome| PyString::intern(py, outcome)).collect(), indexes, results)
     }
 
     /// Returns whether no trade is `unknown`, nor with `until_resolved` `pending`.
@@ -235,6 +237,6 @@ impl Submission {
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+        lock_mutex(&self.state)
     }
 }

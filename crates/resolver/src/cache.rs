@@ -8,11 +8,10 @@ mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use std::{io, thread};
 
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -109,7 +108,7 @@ impl NameCache {
     }
 
     pub fn describe_failures(&self) -> Option<String> {
-        let state = self.state.lock();
+        let state = self.lock_state();
         let mut failures =
             state.entries.iter().filter_map(|(name, entry)| entry.borrow().describe_failure(name));
         let first = failures.next()?;
@@ -121,7 +120,7 @@ impl NameCache {
 
     /// Does nothing if a lookup of `name` is pending or has just finished.
     fn start_lookup(self: &Arc<Self>, name: &str) -> io::Result<watch::Receiver<Entry>> {
-        let State { entries, queued_names, thread_count } = &mut *self.state.lock();
+        let State { entries, queued_names, thread_count } = &mut *self.lock_state();
         let entry = entries.entry(name.to_owned()).or_default();
         if entry.borrow().needs_lookup() {
             if *thread_count < MAX_THREAD_COUNT {
@@ -138,14 +137,19 @@ impl NameCache {
     }
 
     fn run_lookups(&self) {
-        let mut state = self.state.lock();
+        let mut state = self.lock_state();
         while let Some(name) = state.queued_names.pop_front() {
             let entry = state.entries[&name].clone();
             drop(state);
             let result = (self.look_up_name)(&name);
             entry.send_modify(|entry| entry.record_result(&name, result));
-            state = self.state.lock();
+            state = self.lock_state();
         }
         state.thread_count -= 1;
+    }
+
+    /// A mutex of `parking_lot` waits in a process-wide table, which a forked child can inherit locked.
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,6 +1,5 @@
 """The client for asyncio."""
 
-import asyncio
 from collections.abc import AsyncIterator, Iterable
 from typing import Self
 
@@ -33,7 +32,8 @@ class AsyncClient(BaseClient):
 
     async def close(self) -> None:
         """See `Client.close`."""
-        await asyncio.to_thread(self._close_connection)
+        if call := self._start_close():
+            await call.await_result()
 
     async def submit(
         self, trades: Iterable[Trade], timeout_s: float | None = None, *, replace: bool = False

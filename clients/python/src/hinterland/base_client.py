@@ -10,19 +10,24 @@ from typing import Any, TypeVar
 
 from hinterland import _native, replies
 from hinterland.accounts import Account, AccountList
+from hinterland.arguments import convert_height, convert_to_ms, list_trades
 from hinterland.books import Book, Cancellation
 from hinterland.calls import Call, ReplyParser
 from hinterland.chain import Chain
-from hinterland.connection import Connection, ConnectionSettings, export_tls_roots, load_default_tls_roots
+from hinterland.connection import Connection, ConnectionSettings
 from hinterland.day_heads import SettledTrades
 from hinterland.encoding import Json, encode_name
 from hinterland.errors import InvalidValueError
 from hinterland.open_items import OpenItem, OpenItemChange
 from hinterland.results import FeedBlock, FinalResult, TradeStatus
 from hinterland.signing import Signer
+from hinterland.tls_roots import export_tls_roots, load_default_tls_roots
 from hinterland.trade import Trade, validate_trade_id
 
 T = TypeVar("T")
+
+# What a `read_timeout_s` of 0 means. Every node can be asked in this time.
+_SHORT_READ_TIMEOUT_MS = 3000
 
 
 class BaseClient:
@@ -47,8 +52,9 @@ class BaseClient:
             tls_roots_pem = Path(tls_roots_file).read_text(errors="replace")
         else:
             tls_roots_pem = export_tls_roots(ssl_context) if ssl_context else load_default_tls_roots()
-        self._settings = ConnectionSettings(chain, signer, dict(endpoints or {}), tls_roots_pem, read_timeout_s)
-        self._min_height = verified_height
+        read_timeout_ms = convert_to_ms("read_timeout_s", read_timeout_s) or _SHORT_READ_TIMEOUT_MS
+        self._settings = ConnectionSettings(chain, signer, dict(endpoints or {}), tls_roots_pem, read_timeout_ms)
+        self._min_height = convert_height("verified_height", verified_height)
         # By process id. The methods of a dictionary are atomic, whereas a forked child could inherit a held lock.
         self._connections: dict[int, Connection] = {}
 
@@ -62,11 +68,13 @@ class BaseClient:
         heights = [connection.get_verified_height() for connection in self._connections.copy().values()]
         return max([self._min_height, *heights])
 
-    def _close_connection(self) -> None:
+    def _start_close(self) -> Call[None] | None:
         self._min_height = self.verified_height
-        if connection := self._connections.pop(os.getpid(), None):
-            connection.close()
-            self._min_height = max(self._min_height, connection.get_verified_height())
+        if (connection := self._connections.pop(os.getpid(), None)) is None:
+            return None
+        call = connection.start_close()
+        self._min_height = max(self._min_height, connection.get_verified_height())
+        return call
 
     def _open_connection(self) -> Connection:
         connection = self._connections.get(os.getpid())
@@ -74,9 +82,7 @@ class BaseClient:
 
     def _start_read(self, method: str, parse_reply: ReplyParser[T], **arguments: Json) -> Call[T]:
         request = json.dumps({"method": method, **arguments})
-        return self._open_connection().start_call(
-            lambda native, task_id: native.start_read(task_id, request), parse_reply
-        )
+        return self._open_connection().start_call(lambda native: native.start_read(request), parse_reply)
 
     def _select_participant(self, participant: str | None) -> str:
         participant = participant or self._settings.signer.name
@@ -121,7 +127,7 @@ class BaseClient:
         It is proven that none is missing up to `height`, which is by default the latest.
         The list includes those that `list_cancellations` returns.
         """
-        if height is not None and height < 1:
+        if height is not None and (height := convert_height("height", height)) < 1:
             raise InvalidValueError(f"height is {height}; the first block has height 1")
         arguments = {"participant": self._select_participant(participant), "day": _format_day(day), "height": height}
         return self._start_read("list_settled_trades", replies.parse_settled_trades, **arguments)
@@ -145,20 +151,18 @@ class BaseClient:
         Submit such a trade only to reuse its `trade_id` on purpose. A result is proven, and its absence is the word of
         two nodes that keep the permanent record, or of one if no other answers.
         """
-        trade_list = list(trades)
+        trade_list = list_trades(trades)
 
         def parse_reply(indexes: list[int], results: list[_native.ProvenResult]) -> dict[Trade, FinalResult]:
             pairs = zip(indexes, replies.parse_results(results), strict=True)
             return {trade_list[index]: result for index, result in pairs}
 
-        return self._open_connection().start_call(
-            lambda native, task_id: native.start_lookup(task_id, trade_list), parse_reply
-        )
+        return self._open_connection().start_call(lambda native: native.start_lookup(trade_list), parse_reply)
 
     def _start_feed(self, after_height: int, after_cursor: str | None, follow: bool) -> Call[replies.FeedStart]:
         if after_cursor is not None and after_height:
             raise InvalidValueError("after_height and after_cursor exclude each other")
-        cursor = str(after_height) if after_cursor is None else after_cursor
+        cursor = str(convert_height("after_height", after_height) if after_cursor is None else after_cursor)
         return self._start_read("start_feed", replies.parse_feed_start, cursor=cursor, follow=bool(follow))
 
     def _read_feed_page(self, cursor: str, follow: bool) -> Call[list[FeedBlock]]:
@@ -169,7 +173,7 @@ class BaseClient:
         arguments = _native.Watcher(), self._select_participant(participant)
         connection = self._open_connection()
         return lambda: connection.start_call(
-            lambda native, task_id: native.start_poll(task_id, *arguments), replies.parse_open_item_changes
+            lambda native: native.start_poll(*arguments), replies.parse_open_item_changes
         )
 
 

@@ -2,18 +2,18 @@
 
 import asyncio
 import atexit
-import itertools
 import json
-import logging
-import os
 import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
+from contextvars import copy_context
 from functools import wraps
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from hinterland import _native, errors
+from hinterland.diagnostics import log_queued_warnings
 from hinterland.encoding import Json
+from hinterland.waiting import await_completion, wait_for_completion
 
 T = TypeVar("T")
 S = TypeVar("S")
@@ -21,55 +21,16 @@ F = TypeVar("F", bound=Callable[..., object])
 P = ParamSpec("P")
 
 ReplyParser = Callable[[Json, list[_native.ProvenResult]], T]
-_Completion = tuple[str, str, list[_native.ProvenResult]]
 
-logger = logging.getLogger("hinterland")
-
-
-class _Dispatcher:
-    """Completes the futures of one process from a daemon thread, which the first call starts."""
-
-    def __init__(self) -> None:
-        self._futures: dict[int, Future[_Completion]] = {}
-        self._task_ids = itertools.count(1)
-        self._lock = threading.Lock()
-        self._thread: threading.Thread | None = None
-
-    def start_task(self, start: Callable[[int], _native.Task]) -> tuple[_native.Task, Future[_Completion]]:
-        future = Future[_Completion]()
-        future.set_running_or_notify_cancel()
-        with self._lock:
-            task_id = next(self._task_ids)
-            if self._thread is None:
-                thread = threading.Thread(target=self._dispatch_events, name="hinterland", daemon=True)
-                thread.start()
-                self._thread = thread
-        self._futures[task_id] = future
-        try:
-            return start(task_id), future
-        except BaseException:
-            self._futures.pop(task_id, None)
-            raise
-
-    def _dispatch_events(self) -> None:
-        while True:
-            self._dispatch_event(*_native.receive_event())
-
-    def _dispatch_event(self, kind: str, task_id: int, text: str, results: list[_native.ProvenResult]) -> None:
-        if kind == "warning":
-            logger.warning("%.1000s", text)
-        elif future := self._futures.pop(task_id, None):
-            future.set_result((kind, text, results))
+# So many trades take about 10 ms to convert.
+_MAX_INLINE_ITEM_COUNT = 500
+_JSON_BYTES_PER_ITEM = 256
 
 
-def _replace_dispatcher() -> None:
-    global _dispatcher
-    _dispatcher = _Dispatcher()
-
-
-_dispatcher = _Dispatcher()
-os.register_at_fork(after_in_child=_replace_dispatcher)
-atexit.register(_native.flush_trust_files)
+@atexit.register
+def _flush_at_exit() -> None:
+    _native.flush_trust_files()
+    log_queued_warnings()
 
 
 def create_exception(failure: Json) -> errors.HinterlandError:
@@ -83,35 +44,55 @@ def create_exception(failure: Json) -> errors.HinterlandError:
     return exception_class(failure["message"])
 
 
-def convert_to_ms(timeout_s: float) -> int:
-    """Accepts a negative or an infinite `timeout_s`."""
-    return round(1000 * min(max(timeout_s, 0), 10**8))
+async def run_conversion(convert: Callable[[], T], item_count: int) -> T:
+    """Keeps a long conversion off the event loop if a thread can start.
+
+    The loop's default executor may be full, and refuses work once the main thread has returned.
+    """
+    if item_count <= _MAX_INLINE_ITEM_COUNT:
+        return convert()
+    future = Future[T]()
+    future.set_running_or_notify_cancel()
+
+    def complete_future() -> None:
+        try:
+            future.set_result(convert())
+        except BaseException as error:
+            future.set_exception(error)
+
+    try:
+        threading.Thread(target=copy_context().run, args=[complete_future], name="hinterland", daemon=True).start()
+    except RuntimeError:
+        complete_future()
+    return await asyncio.wrap_future(future)
 
 
 class Call(Generic[T]):
     """A running task. An exception during the wait, such as `KeyboardInterrupt` or a cancellation, aborts it."""
 
-    def __init__(self, start: Callable[[int], _native.Task], parse_reply: ReplyParser[T]) -> None:
-        self._task, self._future = _dispatcher.start_task(start)
+    def __init__(self, task: _native.Task, parse_reply: ReplyParser[T], item_count: int = 0) -> None:
+        """`item_count` is the number of values that `parse_reply` converts besides the reply."""
+        self._task = task
         self._parse_reply = parse_reply
+        self._item_count = item_count
 
     def wait_for_result(self) -> T:
         try:
-            completion = self._future.result()
+            completion = wait_for_completion(self._task)
         finally:
             self._task.abort()
         return self._parse_completion(*completion)
 
     async def await_result(self) -> T:
         try:
-            completion = await asyncio.wrap_future(self._future)
+            has_failed, text, results = await await_completion(self._task)
         finally:
             self._task.abort()
-        # A long reply takes seconds to convert.
-        return await asyncio.to_thread(self._parse_completion, *completion)
+        item_count = self._item_count + len(text) // _JSON_BYTES_PER_ITEM + len(results)
+        return await run_conversion(lambda: self._parse_completion(has_failed, text, results), item_count)
 
-    def _parse_completion(self, kind: str, text: str, results: list[_native.ProvenResult]) -> T:
-        if kind == "failure":
+    def _parse_completion(self, has_failed: bool, text: str, results: list[_native.ProvenResult]) -> T:
+        if has_failed:
             raise create_exception(json.loads(text))
         return self._parse_reply(json.loads(text), results)
 

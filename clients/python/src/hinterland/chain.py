@@ -7,7 +7,6 @@ from functools import lru_cache
 from itertools import pairwise
 from os import PathLike
 from pathlib import Path
-from threading import Lock
 from typing import Self
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point
@@ -100,6 +99,13 @@ class _EpochStart:
     restore: Restore | None = None
 
 
+@dataclass(frozen=True)
+class _Epoch:
+    start: _EpochStart
+    node_set: NodeSet
+    proof_text: str
+
+
 def describe_unimported_restore(start_height: int) -> str:
     return (
         f"a restore certificate continues the chain from height {start_height}, and abandons blocks or epochs that "
@@ -143,25 +149,22 @@ class Chain:
         self.zones: list[str] = genesis["zones"]
         self.parameters: dict[str, Json] = genesis["parameters"]
         nodes = {f"{role}-{index}": node for role in formats.ROLES for index, node in enumerate(genesis[f"{role}s"])}
-        self.node_sets = [NodeSet(nodes)]
-        self.epoch_proof_texts: list[str] = []
         self._genesis_time_ms: int = genesis["genesis_time_ms"]
         self.trust_file: Path | None = None
         self.trusted_block: TrustedBlock | None = None
-        self._starts = [_EpochStart(0, BlockRef(0, 0, self.id.hex()))]
+        # By index. `setdefault` appends atomically. A signal handler or a forked child could find a lock held.
+        self._epochs = {0: _Epoch(_EpochStart(0, BlockRef(0, 0, self.id.hex())), NodeSet(nodes), "")}
         self._create_caches()
 
     def __getstate__(self) -> dict[str, object]:
-        local_names = ("_epoch_lock", "_verify_finality_cached", "_add_epoch_proof_cached")
-        with self._epoch_lock:
-            return {name: copy.copy(value) for name, value in vars(self).items() if name not in local_names}
+        local_names = ("_verify_finality_cached", "_add_epoch_proof_cached")
+        return {name: copy.copy(value) for name, value in vars(self).items() if name not in local_names}
 
     def __setstate__(self, state: dict[str, object]) -> None:
         vars(self).update(state)
         self._create_caches()
 
     def _create_caches(self) -> None:
-        self._epoch_lock = Lock()
         # The receipts of a block share their proofs. The key is the JSON text, because `1 == 1.0 == True`.
         self._verify_finality_cached = lru_cache(maxsize=1024)(self._verify_finality_text)
         self._add_epoch_proof_cached = lru_cache(maxsize=1024)(self._add_epoch_proof_text)
@@ -199,7 +202,19 @@ class Chain:
     @property
     def epoch(self) -> int:
         """The latest proven epoch."""
-        return self._starts[-1].epoch
+        return self._epochs[len(self._epochs) - 1].start.epoch
+
+    @property
+    def node_sets(self) -> list[NodeSet]:
+        return [epoch.node_set for epoch in self._epochs.copy().values()]
+
+    @property
+    def epoch_proof_texts(self) -> list[str]:
+        return [epoch.proof_text for epoch in self._epochs.copy().values()][1:]
+
+    @property
+    def _starts(self) -> list[_EpochStart]:
+        return [epoch.start for epoch in self._epochs.copy().values()]
 
     def list_restores(self, after_epoch: int = 0) -> list[Restore]:
         """Returns the restores that have started an epoch above `after_epoch`, oldest first."""
@@ -271,20 +286,20 @@ class Chain:
     def _add_epoch_proof_text(self, proof_text: str) -> tuple[int, int]:
         proof = require_type(json.loads(proof_text), dict)
         epoch, start = self._verify_restore(proof) if "restore" in proof else self._verify_node_change(proof)
-        with self._epoch_lock:
-            if epoch != self.epoch:
-                self._check_known_start(epoch, start)
-                return epoch, start.epoch
+        next_index = len(self._epochs)
+        latest = self._epochs[next_index - 1]
+        if epoch == latest.start.epoch:
             if trusted := self.trusted_block:
                 if start.restore and start.restore.abandons_block(trusted.ref):
                     raise ContradictionError(describe_unimported_restore(start.block.height))
                 if start.block.excludes_block(trusted.ref):
                     raise _create_fork_error(trusted.ref, start.block)
             change = proof.get("change") or {"removals": [], "updates": []}
-            nodes = {name: node for name, node in self.node_sets[-1].nodes.items() if name not in change["removals"]}
-            self.node_sets.append(NodeSet(nodes | {update["node"]: update for update in change["updates"]}))
-            self.epoch_proof_texts.append(proof_text)
-            self._starts.append(start)
+            nodes = {name: node for name, node in latest.node_set.nodes.items() if name not in change["removals"]}
+            node_set = NodeSet(nodes | {update["node"]: update for update in change["updates"]})
+            self._epochs.setdefault(next_index, _Epoch(start, node_set, proof_text))
+        # Another thread may have added its own proof first.
+        self._check_known_start(epoch, start)
         return epoch, start.epoch
 
     def _check_known_start(self, epoch: int, start: _EpochStart) -> None:

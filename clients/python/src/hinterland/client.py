@@ -32,7 +32,8 @@ class Client(BaseClient):
 
     def close(self) -> None:
         """Stops sending, ends the running calls and writes the trust file. A later call connects again."""
-        self._close_connection()
+        if call := self._start_close():
+            call.wait_for_result()
 
     def submit(self, trades: Iterable[Trade], timeout_s: float | None = None, *, replace: bool = False) -> Submission:
         """Confirms `trades`, and waits until final blocks have executed them or `timeout_s` has passed.

@@ -2,40 +2,19 @@
 
 import json
 import os
-import ssl
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cache
 from typing import TypeVar
 
-import certifi
-
 from hinterland import _native
-from hinterland.calls import Call, ReplyParser, convert_to_ms, logger
+from hinterland.calls import Call, ReplyParser
 from hinterland.chain import Chain
+from hinterland.diagnostics import log_warning
 from hinterland.encoding import Json
 from hinterland.errors import HinterlandError, InvalidValueError, UnavailableError
 from hinterland.signing import Signer
 
 T = TypeVar("T")
-
-# What a `read_timeout_s` of 0 means. Every node can be asked in this time.
-_SHORT_READ_TIMEOUT_S = 3
-
-
-def export_tls_roots(ssl_context: ssl.SSLContext) -> str:
-    certificates = ssl_context.get_ca_certs(binary_form=True)
-    if not certificates:
-        raise InvalidValueError("ssl_context has loaded no CA certificate from a file; pass tls_roots_file instead")
-    return "".join(map(ssl.DER_cert_to_PEM_cert, certificates))
-
-
-@cache
-def load_default_tls_roots() -> str:
-    """Returns the roots of the system and those of Mozilla."""
-    ssl_context = ssl.create_default_context()
-    ssl_context.load_verify_locations(certifi.where())
-    return export_tls_roots(ssl_context)
 
 
 @dataclass(frozen=True)
@@ -44,17 +23,16 @@ class ConnectionSettings:
     signer: Signer
     endpoints: dict[str, str]
     tls_roots_pem: str
-    read_timeout_s: float
+    read_timeout_ms: int
 
 
 class Connection:
-    """Its threads run until `close`, or until nothing refers to it. It makes no request before the first call."""
+    """Its threads run until `start_close`, or until nothing refers to it. It makes no request before the first call."""
 
     def __init__(self, settings: ConnectionSettings, verified_height: int) -> None:
         self.chain = chain = settings.chain
         self._process_id = os.getpid()
         self._min_height = verified_height
-        read_timeout_s = settings.read_timeout_s if settings.read_timeout_s > 0 else _SHORT_READ_TIMEOUT_S
         config = {
             "genesis": chain.genesis,
             "epoch_proofs": list(map(json.loads, chain.epoch_proof_texts)),
@@ -62,14 +40,14 @@ class Connection:
             "signing_key": settings.signer.export_seed().hex(),
             "endpoints": settings.endpoints,
             "tls_roots_pem": settings.tls_roots_pem,
-            "read_timeout_ms": convert_to_ms(read_timeout_s),
+            "read_timeout_ms": settings.read_timeout_ms,
             "verified_height": verified_height,
         }
         self._known_epoch = chain.epoch
         try:
             self._native: _native.Connection | None = _native.Connection(json.dumps(config), chain.trust_file)
-        except ValueError as error:
-            raise InvalidValueError(f"invalid endpoints, verified_height or genesis file: {error}") from None
+        except (ValueError, TypeError) as error:
+            raise InvalidValueError(f"invalid endpoints or genesis file: {error}") from None
 
     @property
     def is_inherited(self) -> bool:
@@ -84,22 +62,25 @@ class Connection:
         native = self._native
         return max(self._min_height, native.get_verified_height() if native else 0)
 
-    def close(self) -> None:
+    def start_close(self) -> Call[None] | None:
         native = self._native
         self._min_height = self.get_verified_height()
         self._native = None
-        if native and not self.is_inherited:
-            native.close()
+        if native is None or self.is_inherited:
+            return None
+
+        def update_chain(*_: object) -> None:
             self._copy_epochs(native)
             try:
                 self.chain.merge_trust_file()
             except (HinterlandError, OSError) as error:
-                logger.warning("the Chain keeps its trusted block: %s", error)
+                log_warning(f"the Chain keeps its trusted block: {error}")
+
+        return Call(native.start_close(), update_chain)
 
     def start_call(
-        self, start: Callable[[_native.Connection, int], _native.Task], parse_reply: ReplyParser[T]
+        self, start: Callable[[_native.Connection], _native.Task], parse_reply: ReplyParser[T], item_count: int = 0
     ) -> Call[T]:
-        """`start` gets the `task_id`."""
         native = self._native
         if native is None or self.is_inherited:
             cause = "belongs to the parent of this forked process" if self.is_inherited else "was closed"
@@ -109,7 +90,7 @@ class Connection:
             self._copy_epochs(native)
             return parse_reply(value, results)
 
-        return Call(lambda task_id: start(native, task_id), complete_call)
+        return Call(start(native), complete_call, item_count)
 
     def _copy_epochs(self, native: _native.Connection) -> None:
         """With the epochs that the client has verified, `verify_receipt` refuses what their restores have abandoned."""
@@ -119,4 +100,4 @@ class Connection:
                 self._known_epoch = max(self._known_epoch, self.chain.add_epoch_proof(proof)[1])
         except HinterlandError as error:
             self._known_epoch = 2**64 - 1
-            logger.warning("the Chain is older than its trust file; load it again: %s", error)
+            log_warning(f"the Chain is older than its trust file; load it again: {error}")

@@ -61,6 +61,16 @@ def parse_time(value: Json) -> datetime:
         raise InvalidValueError(f"{value!r:.80} is not an RFC 3339 time: {error}") from None
 
 
+def convert_to_datetime(time: datetime) -> datetime:
+    """Copies a subclass, which may redefine the arithmetic as pendulum does, into a plain `datetime`."""
+    if type(time) is datetime or not isinstance(time, datetime):
+        return time
+    # pandas has nanoseconds, and its missing value `NaT` has no valid field.
+    if getattr(time, "nanosecond", 0) != 0:
+        raise InvalidValueError(f"{time!r} is not a whole number of microseconds")
+    return datetime.combine(datetime.date(time), datetime.timetz(time))
+
+
 def count_intervals(time: datetime, interval: timedelta) -> int:
     """Returns the exact number of intervals from the Unix epoch to `time`."""
     if not isinstance(time, datetime) or time.utcoffset() is None:

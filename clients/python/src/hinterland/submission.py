@@ -1,12 +1,12 @@
 """The outcomes of one call's trades, which the Rust client resolves in the background."""
 
-import asyncio
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NoReturn, TypeVar
 
 from hinterland import _native
-from hinterland.calls import Call, convert_to_ms, create_exception
+from hinterland.arguments import convert_to_ms, list_trades
+from hinterland.calls import Call, create_exception, run_conversion
 from hinterland.connection import Connection
 from hinterland.encoding import Json
 from hinterland.errors import HinterlandError, UnavailableError
@@ -22,10 +22,14 @@ _DEFAULT_TIMEOUT_S = 60
 _DEFAULT_TIMEOUT_BLOCKS = 4
 
 
+class _UnpicklableError(HinterlandError, TypeError):
+    """`pickle` and `copy` raise `TypeError` for other objects that cannot be copied."""
+
+
 def select_timeout_ms(block_interval_ms: int, timeout_s: float | None) -> int:
     """The default is 60 s, and at least four block intervals."""
     default_ms = max(1000 * _DEFAULT_TIMEOUT_S, _DEFAULT_TIMEOUT_BLOCKS * block_interval_ms)
-    return default_ms if timeout_s is None else convert_to_ms(timeout_s)
+    return default_ms if timeout_s is None else convert_to_ms("timeout_s", timeout_s)
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,12 +51,12 @@ class BaseSubmission:
         self.last_error: HinterlandError | None = None
         """The failure during the latest wait that can explain an `unknown` outcome."""
         self._connection = connection
-        self._trades = list(trades)
+        self._trades = list_trades(trades)
         self._native = _native.Submission()
         self._is_withdrawal = False
 
     def __reduce__(self) -> NoReturn:
-        raise TypeError("a submission cannot leave its process; pickle the result of get_resolutions()")
+        raise _UnpicklableError("a submission cannot leave its process; pickle the result of get_resolutions()")
 
     def get_resolutions(self) -> list[Resolution]:
         """Returns the current resolution of each trade, in the order of submission."""
@@ -66,9 +70,7 @@ class BaseSubmission:
 
         self._is_withdrawal = intent == "withdraw"
         arguments = self._native, self._trades, intent, self._select_timeout_ms(timeout_s)
-        return self._connection.start_call(
-            lambda native, task_id: native.start_submission(task_id, *arguments), record_failure
-        )
+        return self._connection.start_call(lambda native: native.start_submission(*arguments), record_failure)
 
     def _start_wait(self, timeout_s: float | None, until_resolved: bool) -> Call[list[Resolution]]:
         def parse_reply(value: Json, _: list[_native.ProvenResult]) -> list[Resolution]:
@@ -80,7 +82,7 @@ class BaseSubmission:
             return self._list_resolutions({item.trade.identity: item for item in map(OpenItem.from_json, items)})
 
         arguments = self._native, until_resolved, self._select_timeout_ms(timeout_s)
-        return self._connection.start_call(lambda native, task_id: native.start_wait(task_id, *arguments), parse_reply)
+        return self._connection.start_call(lambda native: native.start_wait(*arguments), parse_reply, len(self._trades))
 
     def _has_ended(self, until_resolved: bool) -> bool:
         """Returns whether a wait can return although the connection is closed or inherited."""
@@ -141,5 +143,5 @@ class AsyncSubmission(BaseSubmission):
 
     async def _wait_for_outcomes(self, timeout_s: float | None, *, until_resolved: bool) -> list[Resolution]:
         if self._has_ended(until_resolved):
-            return await asyncio.to_thread(self.get_resolutions)
+            return await run_conversion(self.get_resolutions, len(self._trades))
         return await self._start_wait(timeout_s, until_resolved).await_result()

@@ -14,6 +14,7 @@ from hinterland.encoding import (
     QUARTER_HOUR,
     UNIX_EPOCH,
     Json,
+    convert_to_datetime,
     convert_to_units,
     count_intervals,
     encode_name,
@@ -79,7 +80,8 @@ class Trade:
             for field_name in ("buyer", "seller", "zone"):
                 encode_name(getattr(self, field_name))
             field_name = "delivery_start"
-            quarter_hour = count_intervals(self.delivery_start, QUARTER_HOUR)
+            delivery_start = convert_to_datetime(self.delivery_start)
+            quarter_hour = count_intervals(delivery_start, QUARTER_HOUR)
             field_name = "duration_min"
             if require_type(self.duration_min, int) not in (15, 30, 60):
                 raise ValueError(f"{self.duration_min} is not 15, 30 or 60")
@@ -90,7 +92,7 @@ class Trade:
             field_name = "delivery_start, quantity_mwh or price_per_mwh"
             object.__setattr__(self, "_terms", _TERMS.pack(quarter_hour, self.duration_min, quantity, price))
             # A local time in the repeated hour of a daylight saving change is unequal to any time in another zone.
-            object.__setattr__(self, "delivery_start", self.delivery_start.astimezone(UTC))
+            object.__setattr__(self, "delivery_start", delivery_start.astimezone(UTC))
         except (ValueError, OverflowError, struct.error) as error:
             raise InvalidTradeError(f"trade {self.trade_id!r:.120}: {field_name}: {error}") from None
 

@@ -11,16 +11,16 @@ const SECOND_IP: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(127, 0, 0, 2));
 fn create_cache() -> (Arc<NameCache>, mpsc::Sender<io::Result<Vec<IpAddr>>>) {
     let (sender, results) = mpsc::channel();
     let results = Mutex::new(results);
-    (NameCache::new(move |_| results.lock().recv().map_err(io::Error::other)?), sender)
+    (NameCache::new(move |_| results.lock().unwrap().recv().map_err(io::Error::other)?), sender)
 }
 
 async fn wait_for_lookup(cache: &NameCache, name: &str) {
-    let mut receiver = cache.state.lock().entries[name].subscribe();
+    let mut receiver = cache.lock_state().entries[name].subscribe();
     receiver.wait_for(|entry| entry.pending_since.is_none()).await.unwrap();
 }
 
 fn expire_result(cache: &NameCache, name: &str) {
-    cache.state.lock().entries[name].send_modify(|entry| entry.finished_at = None);
+    cache.lock_state().entries[name].send_modify(|entry| entry.finished_at = None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -30,7 +30,7 @@ async fn a_lookup_outlives_its_timeout_and_serves_later_calls() {
     assert_eq!(error, "the DNS lookup of a.test failed: no answer after 12 s");
     assert_eq!(cache.describe_failures(), Some(error));
     assert!(cache.resolve_name("a.test").await.is_err());
-    assert_eq!(cache.state.lock().thread_count, 1);
+    assert_eq!(cache.lock_state().thread_count, 1);
 
     results.send(Ok(vec![FIRST_IP])).unwrap();
     wait_for_lookup(&cache, "a.test").await;
@@ -59,7 +59,7 @@ async fn blocked_lookups_use_a_bounded_number_of_threads() {
     let (cache, results) = create_cache();
     let names = Vec::from_iter((0..1_000).map(|index| format!("{index}.test")));
     assert!(names.iter().all(|name| cache.resolve_name(name).now_or_never().is_none()));
-    assert_eq!(cache.state.lock().thread_count, MAX_THREAD_COUNT);
+    assert_eq!(cache.lock_state().thread_count, MAX_THREAD_COUNT);
     names.iter().for_each(|_| results.send(Err(io::Error::other("NXDOMAIN"))).unwrap());
     for name in &names {
         wait_for_lookup(&cache, name).await;
