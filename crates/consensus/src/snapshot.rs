@@ -5,7 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_ledger::{ChunkId, IndexChunk, Ledger, SnapshotError, SnapshotImporter};
 use hinterland_types::{
-    Chain, Directory, FinalizedBlock, Height, ProofError, ResultTree, TradeIndex,
+    Chain, Directory, FinalityProof, FinalizedBlock, Height, ProofError, ResultTree, SignedHeader,
+    TradeIndex,
 };
 
 use crate::Publication;
@@ -89,16 +90,25 @@ pub fn verify_finalized_block(
     directory: &Directory,
     finalized: &FinalizedBlock,
 ) -> Result<ResultTree, ImportError> {
-    let FinalizedBlock { block, proof, .. } = finalized;
+    verify_final_header(chain, finalized.block.signed_header(), &finalized.proof)?;
+    Ok(ResultTree::rebuild(directory, finalized)?)
+}
+
+/// Checks that `proof` makes the block of `signed` final, and that its producer has signed it.
+pub(crate) fn verify_final_header(
+    chain: &Chain,
+    signed: &SignedHeader,
+    proof: &FinalityProof,
+) -> Result<(), ImportError> {
     if proof.headers.len() > MAX_PROOF_HEADERS {
         return Err(ImportError::ProofTooLong { header_count: proof.headers.len() });
     }
     let header = proof.verify(chain)?;
-    ProofError::check_field("block_id", block.id(), header.compute_id())?;
-    if !block.signed_header().verify(chain) {
+    ProofError::check_field("block_id", signed.header.compute_id(), header.compute_id())?;
+    if !signed.verify(chain) {
         return Err(ImportError::Signature { height: header.height });
     }
-    Ok(ResultTree::rebuild(directory, finalized)?)
+    Ok(())
 }
 
 /// The executor's state between the manifest of a snapshot and its installation.

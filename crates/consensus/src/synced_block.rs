@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hinterland_types::{
-    Block, BlockResults, FinalityProof, FinalizedBlock, Height, MAX_BLOCK_BYTES, PackedBlock,
-    encode,
+    Block, BlockResults, FinalityProof, FinalizedBlock, Height, PackedBlock, encode,
 };
 
 use crate::SYNC_RESPONSE_BYTES;
@@ -44,9 +43,10 @@ impl SyncedBlock {
         borsh::object_length(self).expect("a block is encodable") as u64
     }
 
+    /// The caller must have verified the block's header, which limits the memory that this takes.
     pub fn unpack_block(&self) -> io::Result<Arc<Block>> {
-        let packed = self.block.clone().ok_or_else(|| io::Error::other("block is absent"))?;
-        packed.unpack_block(MAX_BLOCK_BYTES).map(Arc::new)
+        let packed = self.block.as_ref().ok_or_else(|| io::Error::other("block is absent"))?;
+        packed.unpack_final_block().map(Arc::new)
     }
 
     /// Takes `held_block`, if there is one, instead of decoding the same block again.

@@ -8,6 +8,9 @@ use hinterland_types::{NodeId, ProducerIndex};
 
 use crate::{Acknowledgement, StreamId, StreamOffset, Tag, TaggedAcknowledgement};
 
+/// The acknowledgements of one bundle have at most this many positions in all, which take 64 KB.
+pub(crate) const MAX_MESSAGE_POSITION_COUNT: usize = 1_024;
+
 #[derive(Debug, Default, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AcknowledgementBundle {
     positions: Vec<(StreamId, StreamOffset)>,
@@ -47,9 +50,14 @@ impl AcknowledgementBundle {
         bundle
     }
 
-    /// Omits an entry with an invalid index, or with more positions than the bundle has.
+    /// Omits an entry with an invalid index, or with more positions than the bundle has. Stops at
+    /// `MAX_MESSAGE_POSITION_COUNT`, because an index of 2 bytes stands for 58 that the recipient hashes.
     pub fn iter_acknowledgements(&self) -> impl Iterator<Item = TaggedAcknowledgement> {
-        let entries = self.entries.iter();
+        let mut position_count = 0;
+        let entries = self.entries.iter().take_while(move |entry| {
+            position_count += entry.position_indexes.len().max(1);
+            position_count <= MAX_MESSAGE_POSITION_COUNT
+        });
         entries.filter(|entry| entry.position_indexes.len() <= self.positions.len()).filter_map(
             |entry| {
                 let Entry { validator, sequence, ref position_indexes, replay_capacity, ref tags } =
@@ -66,5 +74,30 @@ impl AcknowledgementBundle {
                 })
             },
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hinterland_types::Role;
+
+    use super::*;
+    use crate::testing::ScriptedStream;
+
+    #[test]
+    fn bundle_expands_to_no_more_positions_than_a_collector_sends() {
+        let get_position =
+            |index| (ScriptedStream::new(ProducerIndex(index), 0).id(), StreamOffset::default());
+        let positions = (0..16).map(get_position).collect();
+        let tagged = Arc::new(TaggedAcknowledgement {
+            validator: NodeId::new(Role::Validator, 0),
+            sequence: 1,
+            acknowledgement: Acknowledgement { positions, replay_capacity: 0 }.into(),
+            tags: Vec::new(),
+        });
+        for entry_count in [64, 4_000] {
+            let bundle = AcknowledgementBundle::new(&vec![tagged.clone(); entry_count]);
+            assert_eq!(bundle.iter_acknowledgements().count(), 64, "entry_count is {entry_count}");
+        }
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use hinterland_types::clock::Instant;
 use hinterland_types::{Hash, NodeId, ProducerIndex, Role};
 
+use crate::bundle::MAX_MESSAGE_POSITION_COUNT;
 use crate::context::Context;
 use crate::shared_keys::Statement;
 use crate::store::MAX_STREAMS_PER_PRODUCER;
@@ -19,8 +20,6 @@ use crate::{Acknowledgement, AcknowledgementBundle, DataMessage, Lag, TaggedAckn
 const TURN_MS: u64 = 8_000;
 /// A collector also serves members whose clocks differ from its own by this much.
 const MAX_CLOCK_SKEW_MS: u64 = 1_000;
-/// The positions in one message take at most 64 KB.
-const MAX_MESSAGE_POSITION_COUNT: usize = 1_024;
 
 /// Returns the collector of this validator's group at `time_ms`. Each group starts at another index, because
 /// the members of a row tend to share an operator.

@@ -1,7 +1,7 @@
 //! What every driver does with its stored blocks and checkpoints. The node and the simulator differ
 //! only in their [`HistoryStore`], and in when and on which thread they call these functions.
 
-mod repair;
+pub(crate) mod repair;
 mod restore;
 mod serving;
 mod state_chunks;

@@ -3,9 +3,10 @@
 use std::error::Error;
 use std::sync::Arc;
 
-use hinterland_types::{Chain, Directory, FinalizedBlock};
+use hinterland_types::{Chain, Directory, FinalizedBlock, ResultTree};
 
-use crate::{SyncedBlock, verify_finalized_block};
+use crate::SyncedBlock;
+use crate::snapshot::verify_final_header;
 
 /// Returns the blocks of a [`crate::Action::RepairBlocks`] that precede the first false one.
 pub fn select_verified_blocks(
@@ -13,13 +14,8 @@ pub fn select_verified_blocks(
     directory: &Directory,
     blocks: &[Arc<SyncedBlock>],
 ) -> Vec<FinalizedBlock> {
-    let verify_block = |synced: &Arc<SyncedBlock>| -> Result<_, Box<dyn Error>> {
-        let finalized = synced.decode(None)?;
-        verify_finalized_block(chain, directory, &finalized)?;
-        Ok(finalized)
-    };
     let verified = blocks.iter().map_while(|synced| {
-        verify_block(synced)
+        decode_verified_block(chain, directory, synced)
             .inspect_err(|error| tracing::warn!(%error, "a peer sent a false block"))
             .ok()
     });
@@ -29,4 +25,17 @@ pub fn select_verified_blocks(
         parent_id.replace(block.header().parent_id).is_none_or(|id| id == block.id())
     };
     verified.take_while(is_linked).collect()
+}
+
+/// Verifies the header first, because a few hundred bytes of columns can describe a block of any size.
+pub(crate) fn decode_verified_block(
+    chain: &Chain,
+    directory: &Directory,
+    synced: &SyncedBlock,
+) -> Result<FinalizedBlock, Box<dyn Error>> {
+    let packed = synced.block.as_ref().ok_or("block is absent")?;
+    verify_final_header(chain, &packed.signed_header, &synced.proof)?;
+    let finalized = synced.decode(None)?;
+    ResultTree::rebuild(directory, &finalized)?;
+    Ok(finalized)
 }

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hinterland_types::clock::RateLimiter;
 use hinterland_types::{ArchivedHeights, NodeId, Role, Signature, SigningKey, Slot, Timestamp};
 
 use crate::context::{Context, PeerError};
@@ -14,15 +15,24 @@ use crate::{Action, ArchiveStatus, Message};
 const MAX_STATUS_AGE: Duration = Duration::from_secs(30);
 /// How far a statement's timestamp may be ahead of the latest final block.
 const MAX_STATUS_LEAD: Duration = Duration::from_secs(20);
+/// A node records and relays one statement of an archive per this time, after a burst of `MAX_STATUS_BURST`.
+/// An honest archive makes one every 2 s, so even those that have queued for `MAX_STATUS_AGE` all pass.
+const STATUS_COST: Duration = Duration::from_millis(500);
+const MAX_STATUS_BURST: Duration = Duration::from_secs(8);
 
 pub(crate) struct Archives {
     network_key: SigningKey,
     latest_timestamps: BTreeMap<NodeId, Timestamp>,
+    status_limiter: RateLimiter<NodeId>,
 }
 
 impl Archives {
     pub fn new(network_key: SigningKey) -> Self {
-        Self { network_key, latest_timestamps: BTreeMap::new() }
+        Self {
+            network_key,
+            latest_timestamps: BTreeMap::new(),
+            status_limiter: RateLimiter::default(),
+        }
     }
 
     /// `final_slot`, that of the latest final block, bounds the error of the archive's clock.
@@ -61,6 +71,11 @@ impl Archives {
         let node = context.chain.get_node(archive).filter(|_| archive.role == Role::Archive);
         if !node.is_some_and(|n| context.chain.verify(n.keys.network_key, &status, signature)) {
             return Err(PeerError::Unverifiable { message: "archive status" });
+        }
+        // Only a verified statement is charged, so that no other peer can use up an archive's budget.
+        let now = context.now.monotonic;
+        if self.status_limiter.try_acquire(now, archive, STATUS_COST, MAX_STATUS_BURST).is_err() {
+            return Ok(());
         }
         self.latest_timestamps.insert(archive, timestamp);
         context.emit(Action::RecordArchivedHeight { archive, heights });

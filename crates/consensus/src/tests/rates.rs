@@ -1,5 +1,7 @@
 //! The rate at which a faulty peer can cause encodings, verifications and writes.
 
+use std::time::Duration;
+
 use hinterland_types::NodeState;
 
 use super::harness::*;
@@ -73,4 +75,29 @@ fn flood_of_conflicting_votes_is_stored_once_per_offender() {
         actions.iter().filter(|action| matches!(action, Action::StoreEvidence(_))).count()
     };
     assert_eq!([count_records(1, 1), count_records(1, 2), count_records(2, 2)], [1, 0, 1]);
+}
+
+#[test]
+fn flood_of_archive_statuses_is_relayed_at_a_limited_rate_and_a_later_one_passes() {
+    let fixture =
+        testing::Fixture::new(&testing::FixtureConfig { archive_count: 1, ..Default::default() });
+    let (chain, archive) = (&fixture.chain, NodeId::new(Role::Archive, 0));
+    let create_message = |offset_ms| {
+        let timestamp = chain.genesis().genesis_time_ms + Duration::from_millis(offset_ms);
+        let heights = Default::default();
+        let status = ArchiveStatus { archive, epoch: chain.epoch(), heights, timestamp };
+        Message::ArchiveStatus(
+            status,
+            chain.sign(&fixture.node_keys[&archive].network_key, &status),
+        )
+    };
+    let count_statuses =
+        |node: &TestNode| node.count_sent(|message| matches!(message, Message::ArchiveStatus(..)));
+    let mut producer = TestNode::start(PRODUCER, |setup| setup.chain = chain.clone());
+    flood_node(&mut producer, create_message);
+    let status_count = count_statuses(&producer);
+    assert!((16..=19).contains(&status_count), "status_count is {status_count}");
+    producer.advance_time_ms(500);
+    producer.deliver_message(LEADER, create_message(1_500));
+    assert_eq!(count_statuses(&producer), status_count + 1);
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::harness::*;
+use crate::history::repair::decode_verified_block;
 
 /// Returns a validator that has lost its only final block, that block, and the peer that it asked.
 fn start_repair() -> (TestNode, Vec<FinalizedBlock>, NodeId) {
@@ -126,5 +127,22 @@ fn repair_ends_at_a_block_with_another_parent() {
         let verified =
             crate::select_verified_blocks(&FIXTURE.chain, directory, &pack_blocks(&blocks));
         assert_eq!(verified.len(), expected_count);
+    }
+}
+
+#[test]
+fn repaired_block_is_decoded_only_after_its_proof_and_up_to_its_confirmation_count() {
+    let trades = vec![FIXTURE.create_trade("repeated", 0, 1); 1_000];
+    let batch = FIXTURE.sign_batch(trades[0].buyer, Slot(1), trades);
+    let finalized = &build_chain(1, 0)[0];
+    for (confirmation_count, expected) in [(0, "max_trade_count 0"), (1_000, "block_id")] {
+        let mut synced = SyncedBlock::from(finalized);
+        let packed = synced.block.as_mut().unwrap();
+        packed.signed_header.header.confirmation_count = confirmation_count;
+        packed.columns.clear();
+        append_columns(&mut packed.columns, std::slice::from_ref(&batch));
+        let directory = FIXTURE.chain.genesis_directory();
+        let error = decode_verified_block(&FIXTURE.chain, directory, &synced).unwrap_err();
+        assert!(error.to_string().contains(expected), "error is {error}");
     }
 }

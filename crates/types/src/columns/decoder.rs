@@ -26,14 +26,24 @@ const TYPICAL_TRADE_BYTES: usize = 24;
 ///
 /// It fails as soon as the sum of [`Batch::encoded_length`] exceeds `max_bytes`, so its time and memory
 /// are linear in that.
-pub fn decode_columns(mut input: &[u8], max_bytes: usize) -> io::Result<Vec<Arc<Batch>>> {
+pub fn decode_columns(input: &[u8], max_bytes: usize) -> io::Result<Vec<Arc<Batch>>> {
+    decode_limited_columns(input, max_bytes, usize::MAX)
+}
+
+/// Also fails before it decodes more than `max_trade_count` trades. Nothing else can take far more memory
+/// than its part of `input`.
+pub(super) fn decode_limited_columns(
+    mut input: &[u8],
+    max_bytes: usize,
+    max_trade_count: usize,
+) -> io::Result<Vec<Arc<Batch>>> {
     let input_length = input.len();
     let batch_count = read_varint(&mut input)?;
     let take_column = || {
         let length = read_varint(&mut input)?.try_into().unwrap_or(usize::MAX);
         read_bytes(&mut input, length)
     };
-    let mut decoder = Decoder::new(take_column, max_bytes)?;
+    let mut decoder = Decoder::new(take_column, max_bytes, max_trade_count)?;
     decoder.trades.reserve(input_length / TYPICAL_TRADE_BYTES);
     (0..batch_count).map(|_| decoder.read_batch().map(Arc::new)).collect()
 }
@@ -75,6 +85,8 @@ struct Decoder<'a> {
     /// The sum of the encoded lengths of the earlier batches.
     decoded_bytes: usize,
     max_bytes: usize,
+    decoded_trade_count: usize,
+    max_trade_count: usize,
 }
 
 struct NameTable<'a> {
@@ -117,6 +129,7 @@ impl<'a> Decoder<'a> {
     fn new(
         mut take_column: impl FnMut() -> io::Result<&'a [u8]>,
         max_bytes: usize,
+        max_trade_count: usize,
     ) -> io::Result<Self> {
         Ok(Self {
             signers: IntegerReader::new(take_column()?),
@@ -143,6 +156,8 @@ impl<'a> Decoder<'a> {
             batch_number: 0,
             decoded_bytes: 0,
             max_bytes,
+            decoded_trade_count: 0,
+            max_trade_count,
         })
     }
 
@@ -177,6 +192,11 @@ impl<'a> Decoder<'a> {
     /// Appends `trade_count` trades to `content`.
     fn read_trades(&mut self, trade_count: usize, signer_index: u32) -> io::Result<PackedTrades> {
         self.check_length(trade_count.saturating_mul(MIN_TRADE_BYTES))?;
+        self.decoded_trade_count = self.decoded_trade_count.saturating_add(trade_count);
+        if self.decoded_trade_count > self.max_trade_count {
+            let message = format!("the batches exceed max_trade_count {}", self.max_trade_count);
+            return Err(io::Error::other(message));
+        }
         let start = self.content.len();
         self.content.reserve(3 * TYPICAL_TRADE_BYTES * trade_count.min(MAX_BATCH_CONFIRMATIONS));
         append_encoding(&mut self.content, &(trade_count as u32));

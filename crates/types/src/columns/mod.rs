@@ -14,8 +14,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::decoder::decode_columns;
+use self::decoder::decode_limited_columns;
 pub use self::encoder::append_columns;
-use crate::{Block, SignedHeader};
+use crate::{Block, MAX_BLOCK_BYTES, SignedHeader};
 
 /// What the columns hold of a trade.
 #[derive(Clone, Copy)]
@@ -48,5 +49,13 @@ impl PackedBlock {
     pub fn unpack_block(self, max_bytes: usize) -> io::Result<Block> {
         let batches = decode_columns(&self.columns, max_bytes)?;
         Block::new(self.signed_header, batches).map_err(io::Error::other)
+    }
+
+    /// Decodes a peer's copy of a block whose header is proven final, and so states its true size. Fails as
+    /// soon as the trades would exceed `confirmation_count`.
+    pub fn unpack_final_block(&self) -> io::Result<Block> {
+        let max_trade_count = self.signed_header.header.confirmation_count as usize;
+        let batches = decode_limited_columns(&self.columns, MAX_BLOCK_BYTES, max_trade_count)?;
+        Block::new(self.signed_header.clone(), batches).map_err(io::Error::other)
     }
 }
