@@ -71,6 +71,16 @@ impl Replica {
         slot_count <= MAX_BLOCKS_PER_PRODUCER_AND_SLOT && byte_count <= MAX_BYTES_PER_PRODUCER
     }
 
+    /// A node that can lead never leaves the streams. While large blocks await its disk, it keeps only as
+    /// many further ones. The validators hold every certified block, so it can fetch the others later.
+    fn get_max_retained_lag(&self, context: &Context) -> u64 {
+        if context.node.role.can_lead() && self.unpublished_blocks.is_full() {
+            self.unpublished_blocks.count_blocks()
+        } else {
+            MAX_RETAINED_LAG
+        }
+    }
+
     /// Removes the blocks that are too old to be proposed, and all blocks of the producer of
     /// `new_block` if that exceeds its quota. Their descendants are removed too.
     ///
@@ -79,7 +89,7 @@ impl Replica {
     pub(super) fn evict_blocks(&mut self, context: &mut Context, new_block: Option<&Block>) {
         let excess_block = new_block.filter(|block| !self.fits_quota(block));
         let excess_producer = excess_block.map(|block| block.header().producer);
-        let height_limit = self.tree.finalized().height.0 + MAX_RETAINED_LAG;
+        let height_limit = self.tree.finalized().height.0 + self.get_max_retained_lag(context);
         let certified_entries = (self.iter_certified_blocks())
             .filter(|tip| tip.height.0 <= height_limit)
             .chain(self.tasks.iter_blocks())

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::snapshot::MAX_PROOF_HEADERS;
 use crate::{Action, ExecutionReport, Task};
 
-/// Execution pauses while this many final blocks await the disk.
+/// Execution pauses while this many final blocks await the disk, or fewer that fill `UnpublishedBlocks`.
 const MAX_UNPUBLISHED_HEIGHTS: u64 = 64;
 
 /// What the roles need executed.
@@ -64,6 +64,7 @@ impl Replica {
         self.tree.finalize_block(&block);
         self.store_descendants(context, &proof);
         self.finalized_block_size = block.header().confirmation_count;
+        self.unpublished_blocks.push_block(&block);
         self.finalized_at = context.now.monotonic;
         self.finalized_proof = Some(proof.clone());
         context.emit(Action::Execute(Task::Finalize(proof)));
@@ -108,6 +109,7 @@ impl Replica {
 
     fn can_start_task(&self) -> bool {
         self.applying.is_none()
+            && !self.unpublished_blocks.is_full()
             && self.tree.finalized().height.0 < self.published_height.0 + MAX_UNPUBLISHED_HEIGHTS
     }
 

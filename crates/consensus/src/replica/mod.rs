@@ -18,6 +18,7 @@ mod proposals;
 mod recovery;
 mod sync;
 mod tasks;
+mod unpublished;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +44,7 @@ use self::evidence::EvidenceLog;
 use self::penalties::Penalties;
 use self::recovery::{EarlierVotes, Recovery};
 use self::tasks::TaskTracker;
+use self::unpublished::UnpublishedBlocks;
 use crate::context::{Context, PeerError, Ticker};
 use crate::{Action, Instant, NodeSetup, RecoveryCertificate, Time, Timing};
 
@@ -89,6 +91,7 @@ pub(crate) struct Replica {
     /// The final blocks up to this height have been passed to the store, or need not be.
     stored_final_height: Height,
     published_height: Height,
+    unpublished_blocks: UnpublishedBlocks,
     /// The greatest height known to be final, and when the node learned of it or recovered.
     progress: (Height, Instant),
 }
@@ -151,6 +154,7 @@ impl Replica {
             early_stored_height: Height(0),
             stored_final_height: Height(0),
             published_height: tree.finalized().height,
+            unpublished_blocks: UnpublishedBlocks::default(),
             progress: (certificates.final_block().height, now.monotonic),
             certificates,
             tree,
@@ -330,6 +334,7 @@ impl Replica {
 
     pub fn handle_published(&mut self, height: Height, directory: Arc<Directory>) {
         self.published_height = self.published_height.max(height);
+        self.unpublished_blocks.remove_published(height);
         self.directory = directory;
     }
 

@@ -1,5 +1,7 @@
 //! Fetching, executing and finalizing blocks.
 
+use std::sync::Arc;
+
 use super::harness::*;
 
 #[test]
@@ -172,4 +174,39 @@ fn block_whose_columns_are_false_or_absent_is_fetched_from_another_peer() {
         validator.deliver_message(*peer, Message::FinalizedBlocks(pack_blocks(&chain[..1])));
         assert_eq!(validator.get_status().finalized_height, Height(1));
     }
+}
+
+#[test]
+fn blocked_disk_limits_the_large_blocks_of_a_producer_which_then_catches_up() {
+    let create_batches = |slot: Slot| {
+        let create_batch = |index| {
+            let trades = vec![FIXTURE.create_trade(&format!("{slot}-{index}"), 0, 1); 1_000];
+            FIXTURE.sign_batch(trades[0].buyer, slot, trades)
+        };
+        (0..60).map(create_batch).collect()
+    };
+    let chain = build_chain_of_batches(30, 0, create_batches);
+    let mut producer = TestNode::start_recovered(ProducerIndex(1).into());
+    producer.is_disk_responsive = false;
+    for FinalizedBlock { block, proof, .. } in &chain {
+        while producer.get_current_slot() < block.header().slot {
+            producer.advance_time_ms(500);
+        }
+        producer.deliver_message(PRODUCER, Message::Block(block.clone()));
+        let progress = create_progress(proof.certificate.clone());
+        producer.deliver_message(LEADER, Message::Progress(progress.into()));
+    }
+    // The first two blocks are smaller.
+    assert_eq!(producer.stored_proofs.len(), 10);
+    producer.sent_messages.clear();
+    let is_held = |finalized: &&FinalizedBlock| Arc::strong_count(&finalized.block) > 1;
+    let held_count = chain[10..].iter().filter(is_held).count();
+    assert!(held_count <= 12, "held_count is {held_count}");
+
+    producer.complete_writes();
+    for _ in 0..20 {
+        producer.advance_time_ms(100);
+        producer.serve_blocks(&chain);
+    }
+    assert_eq!(producer.get_status().finalized_height, Height(30));
 }

@@ -45,13 +45,22 @@ fn create_ledger() -> Ledger {
 
 /// Returns a valid chain of empty blocks of `PRODUCER` in slots 1 to `length`.
 pub fn build_chain(length: u64, attempt: u32) -> Vec<FinalizedBlock> {
+    build_chain_of_batches(length, attempt, |_| Vec::new())
+}
+
+/// Likewise, with as many of the batches that `create_batches` returns for a slot as its block may hold.
+pub fn build_chain_of_batches(
+    length: u64,
+    attempt: u32,
+    create_batches: impl Fn(Slot) -> Vec<Arc<Batch>>,
+) -> Vec<FinalizedBlock> {
     let mut ledger = create_ledger();
     let mut parent = FIXTURE.chain.genesis_block();
     let key = FIXTURE.node_keys[&PRODUCER].producer_key.as_ref().unwrap();
     let build_block = |slot| {
         let producer = ProducerIndex(0);
-        let template = BlockTemplate { parent, slot, producer, attempt, size_limit: 0 };
-        let block = ledger.build_block(&template, &[], key).unwrap();
+        let template = BlockTemplate { parent, slot, producer, attempt, size_limit: u32::MAX };
+        let block = ledger.build_block(&template, &create_batches(slot), key).unwrap();
         parent = block.to_ref();
         let results = ledger.finalize_block(block.id()).tree.results().clone();
         FinalizedBlock { proof: FIXTURE.prove_finality(&block), block, results }
