@@ -25,6 +25,8 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | Descriptors of idle Python clients | `test_idle_clients_leave_descriptors…` |
 | One member's memory | `the_bound_on_the_sum_holds…`, `the_default_quota_of_one_member_fits…` |
 | A producer's flood | `relay_limits_the_rate…` |
+| `quota_exceeded` in an overload of bursts | `signer_waits_near_the_limit_of_the_pool…` |
+| A slow restart after large blocks | `checkpoint_is_due_after_a_million_confirmations` |
 
 ## Consensus
 
@@ -65,7 +67,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | Offered 65,000 trades/s, one-core validators settle 23,000/s, and 3% of the trades get `quota_exceeded` | [Separate machines](data-path/one-core-validators.md#overload) |
 | With 1,000 validators on 986 machines, 30,000 trades/s collapsed, and 3,000 had a p99 of up to 1.8 s. That run predates the relays of large networks | [Separate machines](data-path/thousand-validators.md#one-validator-per-machine) |
 | With 25 of 1,000 validators on each machine of eight cores, 40,000 trades/s overload the CPU. Producers with 100 Mbit/s do not carry 40,000, for no known cause | [Separate machines](measurements/thousand-validators-on-50-machines.md) |
-| At 400,000 trades/s and more, a producer that lacks CPU time causes backup blocks, each with several seconds of high latency. A validator whose storage thread was 29 blocks behind needed 4.7 GiB | [Separate machines](measurements/producer-profile.md#what-limits-it-now) |
+| At 400,000 trades/s and more, a producer that lacks CPU time causes backup blocks, each with several seconds of high latency. | [Separate machines](measurements/producer-profile.md#what-limits-it-now) |
 | 60,000 trades/s collapse on one-core validators whose memory is touched for the first time | [Separate machines](data-path/slow-relays.md#a-confounder) |
 | 30,000 trades/s from one region have a p99 of 1.01 to 1.03 s on the `poor` network, and of up to 3.9 s in the first 2 s after an idle period | [56 validators](data-path/one-region-load.md#what-remains) |
 | At 30,000 trades/s a validator uses about 1.5 times the CPU of release 0.1.0 | [Loopback](data-path/validator-cpu.md#100-validators) |
@@ -77,7 +79,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | On links of 5 Mbit/s, an emptied validator fetches an answer up to four times. A snapshot with 180 million identities has 8.6 GB, so it cannot arrive in 25 s | [Simulator and computation](data-path/catch-up-under-load.md) |
 | In an overload on one core, goodput is below the rate that the same validators sustain | [One machine](data-path/matching.md) |
 | After a release activates, trades wait about 1.2 s beyond the gap | [Simulator](clients/overtaken-batches.md). Real processes waited 3 to 5 s before that change |
-| Producers have no exact check against the ledger's pool. Bursts look like withheld trades, and an overload made of them keeps about 200,000 confirmations unmatched. It has not been run with 2,000 members beyond their capacity | [One machine](data-path/pacing-lock.md) |
+| Producers have no exact check against the ledger's pool. Bursts look like withheld trades, and an overload made of them keeps about 200,000 confirmations unmatched. With 2,000 members that offer 200,000 trades/s in bursts, over half of the trades got `quota_exceeded` | [One machine](data-path/pacing-lock.md) |
 | At 3,000 trades/s a validator needs 64 MiB with huge pages, and about 54 without. From 67 million retained identities the index's filter takes 256 MiB, so a burst on a long chain exceeds 512 MiB | [One machine, and computation](data-path/huge-pages.md#where-the-memory-goes) |
 | `six-cores` misses its p99 of 570 ms, because a block takes each node 10 ms of the shared cores. With less CPU time it collapses, with many changes of the term | [One machine](measurements/six-cores.md) |
 | `members-one-core` and a recovery from an empty disk have not run with 180 million retained identities. `fill_devnet --participants 2000` is meant for such a chain | No measurement |

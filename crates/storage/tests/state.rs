@@ -549,3 +549,24 @@ fn empty_directory_starts_from_the_latest_intact_checkpoint_of_the_objects() {
         damaged.for_each(|path| flip_bit(&path, 20));
     }
 }
+
+#[test]
+#[should_panic(expected = "a restart would replay")]
+fn checkpoint_is_due_after_a_million_confirmations() {
+    let chain = build_chain(&FIXTURE, 5, |height, slot| {
+        let repeated = Vec::from_iter(create_trades(height).into_iter().cycle().take(1_000));
+        let create_batch = |index| {
+            let mut trades = repeated.clone();
+            trades[0].trade_id = format!("batch-{height}-{index}").parse().unwrap();
+            FIXTURE.sign_batch(parse_name("exchange"), slot, trades)
+        };
+        (0..[6, 24, 96, 384, 500][height as usize - 1]).map(create_batch).collect()
+    });
+    let mut node = start_node(&FIXTURE, &chain[..1], 256);
+    node.writer.write_checkpoint(&chain[0].proof).unwrap();
+    chain[1..].iter().for_each(|finalized| node.append_block(finalized));
+    let (proof, _) = SnapshotReader::new(node.state).read_manifest(Height(1)).unwrap().unwrap();
+    let replayed = &chain[proof.header().height.0 as usize..];
+    let size: u32 = replayed.iter().map(|stored| stored.block.header().confirmation_count).sum();
+    assert!(size <= 1_000_000, "a restart would replay {size} confirmations");
+}

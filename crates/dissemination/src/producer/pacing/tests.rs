@@ -283,3 +283,13 @@ fn batch_is_ready_once_seven_eighths_are_matched_or_withheld_or_else_after_1_s()
         assert_eq!(get_ready_ms(&streams, &followed), Some(expected_ms));
     }
 }
+
+/// With thousands of members that send bursts, most counterparties are silent for this long.
+#[test]
+#[should_panic(expected = "the batch enters a full pool")]
+fn signer_waits_near_the_limit_of_the_pool_although_its_counterparty_is_silent() {
+    let mut streams = Streams::start();
+    streams.record_trades(1, [0, 1], 1_000..MAX_POOL_SIZE);
+    streams.set_time(2_000);
+    assert!(streams.is_ahead(1, [0, 1], MAX_POOL_SIZE), "the batch enters a full pool");
+}
