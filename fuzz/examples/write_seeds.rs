@@ -13,9 +13,9 @@ use hinterland_fuzz::restore::{RESTORED_CHAIN, create_valid_plan};
 use hinterland_fuzz::{BLOCKS, FIXTURE, HEARTBEAT, iter_compact_results, iter_proven_results};
 use hinterland_simulator::{Cluster, ClusterConfig, Partition};
 use hinterland_trust::{TrustState, TrustedBlock, encode_state};
-use hinterland_types::{BranchProof, ForkProof, 
-    AdminAction, BlockRef, Epoch, NodeId, PackedBlock, QuarterHour, QuorumCertificate, Role,
-    SessionId, Signature, Timestamp, Trade, View, encode,
+use hinterland_types::{
+    AdminAction, BlockRef, BranchProof, Epoch, ForkProof, NodeId, PackedBlock, QuarterHour,
+    QuorumCertificate, Role, SessionId, Signature, Timestamp, Trade, View, encode,
 };
 
 fn write_seed(target: &str, name: &str, bytes: &[u8]) {

@@ -53,7 +53,12 @@ pub fn run_steps(id: NodeId, steps: impl Iterator<Item = Step>) {
             Step::RequireBlock => node.data_path.set_required_blocks(&[get_key(block)], PRODUCER),
             Step::FinalizeBlock => node.data_path.handle_final_block(block),
             Step::SelectBatches if id.role == Role::Producer => {
-                node.data_path.select_batches(block.header().slot, &[], Default::default());
+                node.data_path.select_batches(
+                    block.header().slot,
+                    &[],
+                    Default::default(),
+                    &|_| true,
+                );
                 node.data_path.record_built_block(block);
             }
             Step::Deliver(..) | Step::SelectBatches => {}
