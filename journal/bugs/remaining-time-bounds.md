@@ -12,6 +12,7 @@ None of these cases affects safety. Unless an attempt is named, the entry is an 
   With 20 real nodes and the client on two cores of a busy host, `load-step` left 70% of its trades without a result at its deadline, while the chain was still settling the backlog. With
   `bench --rate 30000 --duration-s 18 --drain-timeout-s 400` on the same cores, all 540,000 settled, the last after 69 s, and the longest gap was 4.2 s. Each was one run.
   Sibling blocks still repeat the [merge of the pending index](../protocol/late-blocks.md#with-the-cpu-as-the-limit).
+- **One batch of a member that takes a quorum over 2.1 s.** A validator that waited for it would also wait for a faulty producer's block, beyond 5 s. [It expires, and the other trades settle](../protocol/measured-timeouts.md).
 - **A large `network_delay_ms`.** It declares that an honest leader may be silent for that long. Shorter timeouts would replace every leader on the network for which the value is meant.
 - **Clocks that are set back.** Timestamps decide gate closures, so they must rise and must not be in the future. Empty blocks ahead of the clocks would meet the 5 s, and make trades wait even longer.
 - **One slow standby at long delays.** Each block needs its parent's certificate, which takes that standby 450 ms and a round trip. Beyond 500 ms it must skip slots. Its first block takes 450 ms and two such

@@ -55,7 +55,8 @@ fn measure_host_delay<T: Send>(run_task: impl FnOnce() -> T + Send) -> (T, Durat
 /// Returns whether `check` must pass on a host that has delayed its processes by `host_delay`. A slot
 /// allows for the default network delay, and the 5 s have about a second to spare.
 fn is_required(check: Check, host_delay: Duration) -> bool {
-    let max_delay_ms = if check == Check::FinalityGap { 500 } else { 50 };
+    let max_delay_ms =
+        if matches!(check, Check::FinalityGap | Check::OnlyEmptyBlocks) { 500 } else { 50 };
     !check.depends_on_speed() || host_delay.as_millis() <= max_delay_ms
 }
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use hinterland_consensus::Task;
 use hinterland_types::{Authority, Batch, BlockId, NodeId, Slot};
+use rand::{RngExt, SeedableRng};
 
-use crate::{Cluster, HostId};
+use crate::{Cluster, ClusterConfig, HostId, Random};
 
 /// What the time of an execution may depend on.
 #[derive(Clone, Copy)]
@@ -18,6 +19,20 @@ pub struct BlockWork<'a> {
 }
 
 pub(crate) type BlockCost = Box<dyn Fn(BlockWork) -> Duration>;
+
+/// Returns a cost of up to 1.2 s for a block with one of about every 64 batches, and of up to 3 s for the
+/// first block of every 20 s.
+pub(crate) fn sample_block_cost(config: &ClusterConfig) -> impl Fn(BlockWork) -> Duration + use<> {
+    let slot_count = 20_000 / u64::from(config.block_interval_ms);
+    let mut random = Random::seed_from_u64(config.seed);
+    let [batch_cost, boundary_cost] =
+        [1_200, 3_000].map(|max_ms| Duration::from_millis(random.random_range(0..=max_ms)));
+    move |BlockWork { parent_slot, slot, batches, .. }| {
+        let has_slow_batch = batches.iter().any(|batch| batch.id().0[0].is_multiple_of(64));
+        batch_cost * u32::from(has_slow_batch)
+            + boundary_cost * u32::from(slot.0 / slot_count > parent_slot.0 / slot_count)
+    }
+}
 
 impl Cluster {
     /// Adds `get_cost` to the time of every build, replay and execution of a draft.

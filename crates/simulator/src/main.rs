@@ -34,6 +34,9 @@ struct Arguments {
     /// Applies the rules of a large network only from 300 validators, in every seed.
     #[arg(long)]
     keep_default_topology: bool,
+    /// Makes the blocks with some batches, and the first of every 20 s, slower than the timeouts assume.
+    #[arg(long)]
+    slow_blocks: bool,
     /// The number of threads. By default, one per core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -95,6 +98,7 @@ fn main() -> ExitCode {
         restores,
         keep_all_blocks,
         keep_default_topology,
+        slow_blocks,
         threads,
         trace,
     } = Arguments::parse();
@@ -106,6 +110,7 @@ fn main() -> ExitCode {
         prefers_restores: restores,
         keeps_all_blocks: keep_all_blocks,
         keeps_default_topology: keep_default_topology,
+        has_slow_blocks: slow_blocks,
         prints_trace: trace,
     };
     let thread_count = threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);

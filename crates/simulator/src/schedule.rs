@@ -11,6 +11,7 @@ use hinterland_types::{Height, NodeId, Role, TopologyScale};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+use crate::costs::sample_block_cost;
 use crate::host::MAX_CLOCK_ERROR_MS;
 use crate::{
     Backup, Bandwidth, Cluster, ClusterConfig, Coverage, HostId, LinkQuality, Load, Market,
@@ -36,6 +37,8 @@ const LARGE_NETWORK_SEED_PERIOD: u64 = 23;
 const SMALL_GROUP_SIZE: usize = 4;
 /// A market stops after this many trades, which bounds the cost of a schedule and of its healed phase.
 const MAX_MARKET_TRADE_COUNT: usize = 20_000;
+/// What slow blocks add to the time for settling after healing. Under a market nearly every block is slow.
+const SLOW_BLOCK_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct ScheduleOptions {
@@ -47,6 +50,8 @@ pub struct ScheduleOptions {
     pub keeps_all_blocks: bool,
     /// Whether no seed applies the rules of a large network to a smaller one.
     pub keeps_default_topology: bool,
+    /// Whether some batches and some slots make a block slow.
+    pub has_slow_blocks: bool,
     pub prints_trace: bool,
 }
 
@@ -86,6 +91,9 @@ pub fn run_schedule(seed: u64, options: ScheduleOptions) -> ScheduleReport {
     }
     let mut schedule =
         Schedule { cluster: Cluster::new(config), plan, random, backups: BTreeMap::new() };
+    if options.has_slow_blocks {
+        schedule.cluster.set_block_cost(sample_block_cost(&schedule.cluster.config));
+    }
     let result =
         catch_unwind(AssertUnwindSafe(|| schedule.run_phases())).unwrap_or_else(|payload| {
             let message = payload.downcast_ref::<String>().map(String::as_str);
@@ -325,7 +333,8 @@ impl Schedule {
     fn wait_for_slow_replay(&mut self) -> Result<(), Violation> {
         self.cluster.stop_load();
         let count_unsettled = |cluster: &Cluster| cluster.clients.count_unsettled_trades() as u32;
-        let timeout = self.plan.quorum_replay_time * count_unsettled(&self.cluster) / 1_500;
+        let timeout = self.plan.quorum_replay_time * count_unsettled(&self.cluster) / 1_500
+            + SLOW_BLOCK_TIMEOUT * u32::from(self.cluster.block_cost.is_some());
         self.cluster.run_until(timeout, |cluster| count_unsettled(cluster) == 0).map(drop)
     }
 

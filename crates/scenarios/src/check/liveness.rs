@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use hinterland_types::{Height, Timestamp};
+use hinterland_types::{BlockHeader, Height, Timestamp, compute_payload_root};
 
 use super::{Check, FinalChain, Violations};
 use crate::history::{History, Window};
 
 const MAX_FINALITY_GAP: Duration = Duration::from_secs(5);
+/// A gap may end with a fallback block, and a client may then have to send its batch again.
+const MAX_EMPTY_PERIOD: Duration = Duration::from_secs(10);
 /// How long after the loss of the quorum its last votes may still finalize a block that a poll sees.
 const STALL_ALLOWANCE: Duration = Duration::from_millis(1_500);
 
@@ -35,18 +37,65 @@ impl Progress {
     /// Returns the start and the length of the longest period without a new height, from the start
     /// of the load and outside the outages.
     pub fn find_longest_gap(&self, history: &History) -> (Timestamp, Duration) {
-        let outages = &history.conditions.outages;
         let run = Window::new(history.report.started_unix_ms, history.audit.end_unix_ms);
-        let mut boundaries: Vec<_> = (self.increases.iter().map(|(time, _)| *time))
-            .chain(outages.iter().flat_map(|outage| [outage.start_unix_ms, outage.end_unix_ms]))
-            .filter(|time| run.contains(*time))
-            .chain([run.start_unix_ms, run.end_unix_ms])
-            .collect();
-        boundaries.sort_unstable();
-        let gaps = boundaries.windows(2).map(|pair| (pair[0], pair[1].duration_since(pair[0])));
-        gaps.filter(|(start, _)| !outages.iter().any(|outage| outage.contains(*start)))
-            .max_by_key(|(_, length)| *length)
-            .unwrap_or_default()
+        find_longest_period(history, run, self.increases.iter().map(|(time, _)| *time))
+    }
+
+    /// Returns when `height` was first reported, if it was.
+    fn find_report_time(&self, height: Height) -> Option<Timestamp> {
+        let index = self.increases.partition_point(|(_, reported)| *reported < height);
+        self.increases.get(index).map(|(time, _)| *time)
+    }
+}
+
+/// Returns the start and the length of the longest part of `window` that has neither an outage nor one of `times`.
+fn find_longest_period(
+    history: &History,
+    window: Window,
+    times: impl Iterator<Item = Timestamp>,
+) -> (Timestamp, Duration) {
+    let outages = &history.conditions.outages;
+    let mut boundaries: Vec<_> = times
+        .chain(outages.iter().flat_map(|outage| [outage.start_unix_ms, outage.end_unix_ms]))
+        .filter(|time| window.contains(*time))
+        .chain([window.start_unix_ms, window.end_unix_ms])
+        .collect();
+    boundaries.sort_unstable();
+    let periods = boundaries.windows(2).map(|pair| (pair[0], pair[1].duration_since(pair[0])));
+    periods
+        .filter(|(start, _)| !outages.iter().any(|outage| outage.contains(*start)))
+        .max_by_key(|(_, length)| *length)
+        .unwrap_or_default()
+}
+
+/// Finds the periods in which a trade has waited, and every one of the final `headers` was empty.
+pub fn check_empty_blocks<'a>(
+    history: &History,
+    headers: impl Iterator<Item = &'a BlockHeader>,
+    progress: &Progress,
+    violations: &mut Violations,
+) {
+    let (empty_root, headers) = (compute_payload_root(&[]), Vec::from_iter(headers));
+    let is_empty = |header: &BlockHeader| header.payload_root == empty_root;
+    let runs = headers.chunk_by(|left, right| is_empty(left) == is_empty(right));
+    for run in runs.filter(|run| is_empty(run[0])) {
+        let (first, last) = (run[0].height, run[run.len() - 1].height);
+        let [Some(start), Some(end)] = [first, last].map(|h| progress.find_report_time(h)) else {
+            continue;
+        };
+        if end.duration_since(start) < MAX_EMPTY_PERIOD {
+            continue;
+        }
+        let waiting_rows = history.rows.iter().filter(|row| row.height.is_none_or(|h| h > last));
+        let scheduled_at = waiting_rows.map(|row| row.scheduled_unix_ms).min().unwrap_or(end);
+        let window = Window::new(scheduled_at.clamp(start, end), end);
+        let (start, length) = find_longest_period(history, window, std::iter::empty());
+        if length >= MAX_EMPTY_PERIOD {
+            let description = format!(
+                "a trade waited for {length:?} from {start}, while the blocks {first} to {last} were empty"
+            );
+            violations.add(Check::OnlyEmptyBlocks, description);
+        }
     }
 }
 

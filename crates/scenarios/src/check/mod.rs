@@ -34,6 +34,7 @@ pub enum Check {
     MonotonicHeight,
     ReadIsAnswered,
     FinalityGap,
+    OnlyEmptyBlocks,
     StallWithoutQuorum,
     WriteIsRefused,
     StallIsPrompt,
@@ -55,6 +56,7 @@ impl Check {
             | Self::OnlyCurrentKey => "P3",
             Self::MonotonicHeight | Self::ReadIsAnswered => "P4",
             Self::FinalityGap
+            | Self::OnlyEmptyBlocks
             | Self::StallWithoutQuorum
             | Self::WriteIsRefused
             | Self::StallIsPrompt => "P5",
@@ -66,7 +68,11 @@ impl Check {
     pub fn depends_on_speed(self) -> bool {
         matches!(
             self,
-            Self::FinalityGap | Self::StallIsPrompt | Self::SlotIsFilled | Self::PrimaryKeepsSlot
+            Self::FinalityGap
+                | Self::OnlyEmptyBlocks
+                | Self::StallIsPrompt
+                | Self::SlotIsFilled
+                | Self::PrimaryKeepsSlot
         )
     }
 }
@@ -121,6 +127,7 @@ pub fn check_history_without_results(history: &History) -> Verdict {
     reads::check_reads(history, &mut violations);
     let progress = Progress::new(history);
     liveness::check_finality(history, &final_chain, &progress, &mut violations);
+    liveness::check_empty_blocks(history, final_chain.iter_headers(), &progress, &mut violations);
     liveness::check_slots(history, &final_chain, &mut violations);
     Verdict { violations, final_chain, progress }
 }

@@ -10,6 +10,10 @@ use super::{Checker, FinalBlock, Violation};
 use crate::host::Host;
 
 pub const MAX_FINALITY_GAP: Duration = Duration::from_secs(5);
+/// How long a batch may wait while only empty blocks become final. A deferred one is retried after 10 s.
+const MAX_EMPTY_PERIOD: Duration = Duration::from_secs(20);
+/// With a longer replay of 1,500 trades, even a block of the smallest size limit is lost, and is then halved in retries.
+const MAX_QUORUM_REPLAY_TIME: Duration = Duration::from_secs(10);
 /// How long after the last other disruption every slot must have a block.
 const SLOT_SETTLING_TIME: Duration = Duration::from_secs(3);
 /// The time per block up to which a producer keeps its slots.
@@ -67,6 +71,35 @@ impl Checker {
             return Err(Violation::FinalityGap { height, since });
         }
         Ok(())
+    }
+
+    /// Requires that no batches wait while only empty blocks become final. A Byzantine leader or producer
+    /// may cause that for a rotation of the leaders. Batches expire and return, so their age does not tell.
+    fn check_empty_block(
+        &mut self,
+        now: Duration,
+        hosts: &[Host],
+        timely_since: Option<Duration>,
+    ) -> Result<(), Violation> {
+        let may_omit =
+            |host: &Host| host.id.node.role.can_lead() && (!host.is_honest || host.fault.is_some());
+        let holds_batch = |host: &Host| {
+            let process = host.process.as_ref().filter(|_| host.get_available_since().is_some());
+            let producer =
+                process.and_then(|process| process.protocol.get_data_statistics().producer);
+            producer.is_some_and(|producer| !producer.oldest_batch_age.is_zero())
+        };
+        let is_fast = |host: &&Host| !matches!(host.fault, Some(Fault::SlowReplay(time)) if time > MAX_QUORUM_REPLAY_TIME);
+        let fast_count = iter_role(&self.chain, hosts, Role::Validator).filter(is_fast).count();
+        let is_waiting = !hosts.iter().any(may_omit)
+            && fast_count >= self.chain.quorum_threshold()
+            && iter_role(&self.chain, hosts, Role::Producer).any(holds_batch);
+        self.batch_waiting_since = is_waiting.then(|| self.batch_waiting_since.unwrap_or(now));
+        let live_since = self.find_live_since(self.chain.epoch(), hosts, timely_since);
+        let since =
+            self.batch_waiting_since.zip(live_since).map(|(first, second)| first.max(second));
+        let overdue = since.filter(|&since| now >= since + MAX_EMPTY_PERIOD + self.slow_task_delay);
+        overdue.map_or(Ok(()), |since| Err(Violation::OnlyEmptyBlocks { since }))
     }
 
     /// Records a task that a test has made slow until `finished_at`. It may add `delay` to the gap.
@@ -252,6 +285,11 @@ impl Checker {
             && can_fill_slot(chain, hosts, start)
         {
             return Err(Violation::MissedSlot { slot });
+        }
+        if block.batches().is_empty() {
+            self.check_empty_block(now, hosts, timely_since)?;
+        } else {
+            self.batch_waiting_since = None;
         }
         if self.slow_until < now {
             self.slow_task_delay = Duration::ZERO;

@@ -70,6 +70,8 @@ pub struct Checker {
     settled_trades: HashSet<TradeId>,
     /// The finality gap cannot be too long before this time.
     next_gap_check: Duration,
+    /// Since when every final block has been empty while a producer held a batch.
+    batch_waiting_since: Option<Duration>,
     /// When the latest task ends that a test has made slow.
     slow_until: Duration,
     /// What the slow tasks since the last final block may add to the gap, because no peer controls them.
@@ -110,6 +112,7 @@ impl Checker {
             restore_sources: Vec::new(),
             settled_trades: HashSet::default(),
             next_gap_check: Duration::ZERO,
+            batch_waiting_since: None,
             slow_until: Duration::ZERO,
             slow_task_delay: Duration::ZERO,
             final_blocks: Vec::new(),

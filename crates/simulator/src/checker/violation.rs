@@ -63,6 +63,8 @@ pub enum Violation {
     HeightNotDurable { node: NodeId, height: Height, durable_height: Height },
     #[error("P5: no block after height {height} is final, although it could be since {since:?}")]
     FinalityGap { height: Height, since: Duration },
+    #[error("P5: batches wait, but only empty blocks have become final since {since:?}")]
+    OnlyEmptyBlocks { since: Duration },
     #[error("P5: {unsettled_count} trades are unsettled after healing")]
     UnsettledTrades { unsettled_count: usize },
     #[error("P5: expected height {expected} after healing; stored {stored_height}, {status:?}")]

@@ -31,6 +31,15 @@ fn random_schedules_keep_every_promise() {
 }
 
 #[test]
+fn random_schedules_with_slow_blocks_keep_every_promise() {
+    let options = ScheduleOptions { has_slow_blocks: true, ..Default::default() };
+    (0..40).into_par_iter().for_each(|seed| {
+        let command = format!("simulate --slow-blocks --seed {seed} --trace");
+        assert_eq!(run_schedule(seed, options).result, Ok(()), "replay with `{command}`");
+    });
+}
+
+#[test]
 fn random_schedules_with_100_validators_keep_every_promise() {
     (0..4).into_par_iter().for_each(|seed| check_seed(seed, Some(100)));
 }

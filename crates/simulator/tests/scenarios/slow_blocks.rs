@@ -91,6 +91,15 @@ fn batch_of_a_member_that_takes_3_s_becomes_final() {
 }
 
 #[test]
+fn checker_detects_batches_that_wait_while_only_empty_blocks_are_final() -> TestResult {
+    let mut cluster = start_cluster(create_config(4))?;
+    cluster.set_block_cost(|work| 5 * SECOND * u32::from(!work.batches.is_empty()));
+    let result = cluster.run_for(40 * SECOND);
+    assert!(matches!(result, Err(Violation::OnlyEmptyBlocks { .. })), "result: {result:?}");
+    Ok(())
+}
+
+#[test]
 fn transaction_of_the_operators_becomes_final_however_long_it_takes() -> TestResult {
     for (producer_ms, validator_ms) in [(2_000, 2_000), (8_000, 8_000), (2_000, 4_000)] {
         let mut cluster = start_cluster(create_config(4))?;

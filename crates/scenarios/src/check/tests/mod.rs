@@ -7,11 +7,12 @@ mod transactions;
 
 use hinterland_api_types::ErrorCode;
 use hinterland_types::testing::{FixtureConfig, get_utility_name};
-use hinterland_types::{Amount, BlockId, Height, NodeState, Outcome, Slot};
+use hinterland_types::{Amount, BlockId, Height, NodeState, Outcome, Slot, compute_payload_root};
 
 use self::builder::*;
 use super::Check::{self, *};
-use super::check_history;
+use super::liveness::check_empty_blocks;
+use super::{Verdict, Violations, check_history};
 use crate::history::{History, Refusal, Response};
 
 fn build_history(alter_chain: impl FnOnce(&mut Builder)) -> History {
@@ -228,6 +229,29 @@ fn gap_counts_before_and_after_an_outage_but_not_during_it() {
         history.conditions.outages = vec![create_window(start_ms, end_ms)];
         assert_failures(&history, expected);
     }
+}
+
+#[test]
+fn detects_trade_that_waits_while_only_empty_blocks_are_final() {
+    let mut history = build_history(|builder| {
+        let create_trade = |slot| builder.fixture.create_trade(&format!("T-{slot}"), 0, 1);
+        builder.blocks.extend((5..=30).map(|slot| (Slot(slot), 0, create_trade(slot))));
+    });
+    let Verdict { final_chain, progress, .. } = check_history(&history);
+    let mut headers = Vec::from_iter(final_chain.iter_headers().cloned());
+    headers[2..28].iter_mut().for_each(|header| header.payload_root = compute_payload_root(&[]));
+    let list_failures = |history: &History| {
+        let mut violations = Violations::default();
+        check_empty_blocks(history, headers.iter(), &progress, &mut violations);
+        violations.list_checks()
+    };
+    history.rows[29].scheduled_unix_ms = get_time(14_500);
+    history.rows[28].scheduled_unix_ms = get_time(10_000);
+    assert_eq!(list_failures(&history), []);
+    history.rows[28].scheduled_unix_ms = get_time(2_000);
+    assert_eq!(list_failures(&history), [OnlyEmptyBlocks]);
+    history.conditions.outages = vec![create_window(6_000, 8_000)];
+    assert_eq!(list_failures(&history), []);
 }
 
 #[test]
