@@ -12,6 +12,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | A failed change of the validators strands final blocks on intact disks | `change_to_a_validator_whose_keys_are_lost_is_undone_from_the_intact_disks` |
 | A restore revives a replaced key | `key_that_was_replaced_after_the_backup_stays_void` |
 | A forked branch that has changed the nodes continues | `fork_halts_both_branches_although_one_has_changed_the_nodes` |
+| A pruned node that has loaded a snapshot of a fork lacks the state of its own branch | `restore_keeps_the_branch_of_a_pruned_node…` |
 | Gaps, missed slots and waiting trades | See [limits of P5](../docs/internals/time-bounds.md) |
 | Other missed slots, and a term that an isolated producer ends | `slots_are_filled_while_a_faulty_node_leads`, `leader_fills_the_slots_that_passed…`, `no_slot_of_100_ms_is_skipped…`, `no_slot_is_skipped_when_six_producers…`, `isolated_producer_ends_no_term…` |
 | A delayed catch-up | `node_catches_up_within_10_s_although_seven_peers…` |

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use hinterland_api_types::DirectoryResponse;
 use hinterland_storage::{
     ObjectHistory, ReportRecord, VoteMark, Watermark, WatermarkMarker, download_checkpoint,
-    ignore_corruption, inspect_objects, load_epochs,
+    ignore_corruption, inspect_objects, load_epochs, set_aside_forked_snapshot,
 };
 use hinterland_types::{
     BlockState, Chain, Directory, FinalityProof, Height, NodeKeys, Nonce, ProofError, RestorePlan,
@@ -69,16 +69,24 @@ pub struct StoppedNode {
     chain: Chain,
     restored: Restored,
     watermark: Watermark,
+    /// The greatest kept height, if this process has set aside a snapshot of the other branch of a fork.
+    own_branch_height: Option<Height>,
 }
 
 impl StoppedNode {
-    /// Loads the ledger as a start does, but sets no block aside, asks no other node and writes no object.
+    /// Loads the ledger as a start does, but asks no other node and writes no object. It sets blocks aside
+    /// only if they follow a snapshot of the other branch of a fork.
     pub fn open(config: &NodeConfig) -> Result<Self, NodeError> {
         let owner = fs::metadata(&config.data_directory).map_or(0, |metadata| metadata.uid());
         if Uid::effective().is_root() && owner != 0 {
             return Err(NodeError::ForeignDataDirectory { owner });
         }
         check_data_release(config)?;
+        let chain = load_known_epochs(config, &config.load_chain_and_keys()?.0)?;
+        let state = config.get_state_directory();
+        // Loading deletes the checkpoints from before a snapshot, so this precedes it.
+        let own_branch_height =
+            set_aside_forked_snapshot(&config.data_directory, &state, &chain, config.node)?;
         let mut node = Self::load(config)?;
         if node.download_later_checkpoint()? {
             drop(node);
@@ -89,7 +97,7 @@ impl StoppedNode {
             drop(node);
             node = Self::load(config)?;
         }
-        Ok(node)
+        Ok(Self { own_branch_height, ..node })
     }
 
     fn get_ledger_height(&self) -> Height {
@@ -135,7 +143,7 @@ impl StoppedNode {
             chain = known_chain;
         }
         let (watermark, _) = Watermark::load(&config.get_watermark_path())?;
-        Ok(Self { config: config.clone(), chain, restored, watermark })
+        Ok(Self { config: config.clone(), chain, restored, watermark, own_branch_height: None })
     }
 
     /// Opens the node, and describes its data. Only a plan with its latest report can be signed.
@@ -144,8 +152,9 @@ impl StoppedNode {
         let mut served = node.survey_blocks()?;
         // The next start scans a segment with damage again, and may then find less than this process has.
         if node.restored.store.create_reader().has_found_damage() {
+            let own_branch_height = node.own_branch_height;
             drop(node);
-            node = Self::open(config)?;
+            node = Self { own_branch_height, ..Self::open(config)? };
             served = node.survey_blocks()?;
         }
         let (path, nonce) = (get_nonce_path(config), Nonce(rand::random()));
@@ -194,6 +203,21 @@ impl StoppedNode {
                 self.config.node
             )
         })
+    }
+
+    /// Returns a warning if opening the node has set aside a snapshot of the other branch of a fork.
+    pub fn describe_forked_snapshot(&self) -> Option<String> {
+        let (node, kept_height) = (self.config.node, self.own_branch_height?);
+        let mut warning = format!(
+            "{node} loaded a snapshot that may be of the other branch of the fork, so its report ends with \
+             its own blocks at height {kept_height}, and the later ones are in the subdirectory \
+             `abandoned` of its data_directory"
+        );
+        if self.get_ledger_height() < kept_height {
+            warning += "; it lacks the state before those blocks, so to keep them, give the other nodes \
+                        their latest backups from before the fork instead of empty data directories";
+        }
+        Some(warning)
     }
 
     /// Returns the height of the last vote that the watermark records.

@@ -9,7 +9,7 @@ use hinterland_types::{
 use crate::error::Result;
 use crate::{StateDirectory, Store};
 
-const DIRECTORY_NAME: &str = "abandoned";
+pub(crate) const DIRECTORY_NAME: &str = "abandoned";
 
 /// Moves the final blocks and checkpoints that the restores of `chain` have abandoned to the subdirectory
 /// `abandoned` of `data_directory`. If it has moved a block, it returns the greatest height that the

@@ -28,7 +28,7 @@ pub use archive::{
 pub use epochs::{load_epochs, read_last_proof, rebuild_epoch_proof, store_epochs};
 pub use error::{StorageError, ignore_corruption};
 pub use files::{commit_file, sync_parent};
-pub use fork_proof::{load_fork_proof, store_fork_proof};
+pub use fork_proof::{load_fork_proof, set_aside_forked_snapshot, store_fork_proof};
 pub use identities::IdentityRecord;
 pub use index::{DiskTradeIndex, IndexFailure, create_trade_index, open_trade_index};
 pub use log::{

@@ -32,6 +32,12 @@ impl BranchProof {
         lowest_block.or_else(|| self.certificate().get_finalized_block())
     }
 
+    /// Returns whether the block of `proof` is not of the branch of this proof. It verifies no signature.
+    pub fn contradicts(&self, proof: &FinalityProof) -> bool {
+        let other = Self::Finality(proof.clone());
+        self.find_excluded_block(&other).or_else(|| other.find_excluded_block(self)).is_some()
+    }
+
     /// Returns the final block of this proof, if the branch of `other` cannot include it.
     fn find_excluded_block(&self, other: &Self) -> Option<BlockRef> {
         if self.certificate().data.is_contradicted_by(&other.certificate().data) {

@@ -23,7 +23,8 @@ pub fn create_reports(configs: &[NodeConfig]) -> Result<Vec<ReportFile>> {
     let create_report = |config| {
         let (node, report) =
             StoppedNode::create_report(config).with_context(|| describe_failure(config))?;
-        node.describe_damaged_objects().iter().for_each(|warning| eprintln!("warning: {warning}"));
+        let warnings = [node.describe_damaged_objects(), node.describe_forked_snapshot()];
+        warnings.iter().flatten().for_each(|warning| eprintln!("warning: {warning}"));
         Ok(ReportFile {
             format_version: FORMAT_VERSION,
             report,

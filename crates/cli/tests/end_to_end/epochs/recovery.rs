@@ -281,16 +281,20 @@ fn validator_neither_votes_nor_answers_until_it_can_write_its_watermark() {
 fn fork_all_but_one_validator(archives: &str) -> Workspace {
     let (workspace, _) =
         start_devnet(&format!("--archives {}", archives.split_whitespace().count()));
-    back_up_network(&workspace);
+    start_fork(&workspace, archives);
+    workspace
+}
+
+fn start_fork(workspace: &Workspace, archives: &str) {
+    back_up_network(workspace);
     workspace.submit_as_agent("lost", &[("a", "50")], 0);
     let height = &workspace.read_json(&workspace.list_files("lost")[0])["height"];
     workspace.read_buyer_balance("validator-3", height);
     workspace.run_command("devnet down --dir net", 0);
     let restored_nodes = format!("{COORDINATORS} validator-0 validator-1 validator-2{archives}");
-    restore_backups(&workspace, &restored_nodes);
+    restore_backups(workspace, &restored_nodes);
     workspace.conceal_rollback(&restored_nodes);
-    start_nodes(&workspace, &restored_nodes);
-    workspace
+    start_nodes(workspace, &restored_nodes);
 }
 
 fn assert_forked_validator_exits_at_every_start(workspace: &Workspace) {
@@ -326,24 +330,32 @@ fn assert_forked_validator_halts_both_branches(workspace: &Workspace) {
     workspace.run_command("devnet down --dir net", 0);
 }
 
-#[test]
-fn fork_halts_both_branches_until_a_restore_selects_the_intact_one() {
-    let workspace = fork_all_but_one_validator("");
-    workspace.submit_as_agent("forked", &[("a", "70")], 0);
-    assert_forked_validator_halts_both_branches(&workspace);
-    let names = workspace.list_node_names();
-    for name in names.iter().filter(|name| *name != "validator-3") {
+fn empty_forked_data_directories(workspace: &Workspace) {
+    for name in workspace.list_node_names().iter().filter(|name| *name != "validator-3") {
         let data_directory = workspace.get_node(name).data_directory;
         fs::remove_dir_all(&data_directory).and_then(|()| fs::create_dir(data_directory)).unwrap();
     }
-    workspace.restore_network("");
-    start_nodes(&workspace, &names.join(" "));
-    wait_until_healthy(&workspace);
+}
+
+fn assert_restore_keeps_intact_branch(workspace: &Workspace) {
+    empty_forked_data_directories(workspace);
+    let summary = workspace.restore_network("");
+    assert_eq!(summary["gaps"], serde_json::json!([]), "{summary}");
+    start_nodes(workspace, &workspace.list_node_names().join(" "));
+    wait_until_healthy(workspace);
     workspace.submit_as_agent("kept", &[("a", "50")], 0);
     let [lost, kept] = ["lost", "kept"].map(|directory| {
         workspace.read_json(&workspace.list_files(directory)[0])["block_id"].take()
     });
     assert_eq!(lost, kept);
+}
+
+#[test]
+fn fork_halts_both_branches_until_a_restore_selects_the_intact_one() {
+    let workspace = fork_all_but_one_validator("");
+    workspace.submit_as_agent("forked", &[("a", "70")], 0);
+    assert_forked_validator_halts_both_branches(&workspace);
+    assert_restore_keeps_intact_branch(&workspace);
 }
 
 #[test]
@@ -368,6 +380,49 @@ fn fork_halts_both_branches_although_the_intact_node_loads_a_snapshot() {
     let workspace = fork_all_but_one_validator("");
     workspace.wait_for_blocks(100);
     assert_forked_validator_halts_both_branches(&workspace);
+    assert_restore_keeps_intact_branch(&workspace);
+}
+
+#[test]
+fn restore_can_select_the_fork_although_the_intact_node_has_loaded_its_snapshot() {
+    let workspace = fork_all_but_one_validator("");
+    workspace.submit_as_agent("forked", &[("a", "70")], 0);
+    workspace.wait_for_blocks(100);
+    assert_forked_validator_halts_both_branches(&workspace);
+    let summary = workspace.restore_network("");
+    assert!(summary["abandoned_blocks"]["validator-3"].is_object(), "{summary}");
+    start_nodes(&workspace, &workspace.list_node_names().join(" "));
+    wait_until_healthy(&workspace);
+    assert_eq!(
+        workspace.submit_as_agent("lost-again", &[("a", "50")], 1).list_results(),
+        ["conflict"]
+    );
+}
+
+#[test]
+#[should_panic(expected = "the intact node lacks the state of its branch")]
+fn restore_keeps_the_branch_of_a_pruned_node_that_has_loaded_a_snapshot_of_the_fork() {
+    let (workspace, _) = start_devnet("--archives 2");
+    workspace.wait_for_deletions(1);
+    start_fork(&workspace, " archive-0 archive-1");
+    // validator-3 could otherwise apply the next block instead of a snapshot.
+    workspace.wait_for_blocks(100);
+    assert_forked_validator_halts_both_branches(&workspace);
+    // A start deletes the checkpoints from before the snapshot.
+    start_nodes(&workspace, "validator-3");
+    workspace.wait_for_problem("validator-3", ProblemKind::Forked, &[]);
+    kill_nodes(&workspace, "validator-3");
+    empty_forked_data_directories(&workspace);
+    let summary = workspace.restore_network("");
+    let get_count = |value: &serde_json::Value| value.as_u64().unwrap();
+    let trade_height = get_count(&workspace.read_json(&workspace.list_files("lost")[0])["height"]);
+    let start_height = get_count(&summary["start_block"]["height"]);
+    assert!(
+        start_height + get_count(&summary["abandoned_block_count"]) >= trade_height,
+        "{summary}"
+    );
+    assert!(start_height >= trade_height, "the intact node lacks the state of its branch");
+    assert!(start_height < trade_height + 100, "the restore continues the fork: {summary}");
 }
 
 #[test]
