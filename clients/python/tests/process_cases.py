@@ -19,7 +19,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -90,6 +90,15 @@ def share_low_descriptor_limit(devnet):
         for client in clients:
             assert client.get_account().participant == "exchange"
         settle_trade(clients[-1], create_trade())
+
+
+def start_more_calls_than_descriptors(devnet):
+    """Each notifier stands for a call that waits on another thread or greenlet."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+    with ExitStack() as stack:
+        for _ in range(200):
+            stack.enter_context(closing(hinterland._native.Notifier()))
+        settle_trade(stack.enter_context(devnet.create_client("exchange")), create_trade())
 
 
 def reuse_descriptors_after_close(devnet):

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import inspect
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
 from dataclasses import replace
@@ -11,7 +12,17 @@ from pathlib import Path
 import pytest
 
 from devnet import create_trade
-from hinterland import AccessDeniedError, AsyncClient, AsyncSubmission, Client, Submission, verify_receipt
+from hinterland import (
+    AccessDeniedError,
+    AsyncClient,
+    AsyncSubmission,
+    Client,
+    KeyRefusedError,
+    Signer,
+    Submission,
+    UnavailableError,
+    verify_receipt,
+)
 
 
 def create_async_client(devnet, name, **options):
@@ -109,3 +120,30 @@ def test_concurrent_calls_share_one_descriptor_and_need_no_executor(devnet):
 
     gc.collect()
     asyncio.run(wait_concurrently())
+
+
+@pytest.mark.parametrize(
+    ("key_owner", "is_available", "expected_type"),
+    [
+        ("exchange", True, AsyncSubmission),
+        ("exchange", False, UnavailableError),
+        ("utility-000", True, KeyRefusedError),
+    ],
+)
+def test_concurrent_first_calls_share_their_attempt_to_connect(devnet, proxy, key_owner, is_available, expected_type):
+    request_counts = Counter()
+
+    def count_requests(node, path, forward):
+        route = path.split("?")[0]
+        request_counts[route] += 1
+        return forward() if is_available else (503, {"code": "overloaded", "message": ""})
+
+    async def read_concurrently():
+        signer = Signer("exchange", devnet.load_signer(key_owner).export_seed())
+        options = {"endpoints": proxy.endpoints, "read_timeout_s": 30 if is_available else 1}
+        async with AsyncClient(devnet.load_chain(), signer, **options) as client:
+            return await asyncio.gather(*(client.submit([]) for _ in range(1000)), return_exceptions=True)
+
+    proxy.intercept = count_requests
+    assert set(map(type, asyncio.run(read_concurrently()))) == {expected_type}
+    assert request_counts["/v1/directory"] < 500

@@ -35,6 +35,7 @@ def start_case(devnet, name):
         "close_during_calls",
         "drop_clients",
         "share_low_descriptor_limit",
+        "start_more_calls_than_descriptors",
         "reuse_descriptors_after_close",
         "fork_busy_client",
         "exit_forked_interpreter",

@@ -9,7 +9,8 @@ use std::time::Duration;
 use hinterland_client::{ChainReader, Client, ClientOptions, Credentials, SubmitError};
 use hinterland_types::{Chain, EpochProof, Genesis, Height, Name, NodeId, SigningKey};
 use serde::Deserialize;
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
+use tokio::time::{Instant, timeout_at};
 
 use crate::diagnostics::NodeErrors;
 use crate::failure::{Exception, Failure};
@@ -33,6 +34,8 @@ pub struct Session {
     options: ClientOptions,
     chain: OnceLock<Result<Arc<Chain>, Failure>>,
     reader: OnceLock<ChainReader>,
+    /// Held during an attempt to connect `reader`. It has the latest failure and its time.
+    connect_failure: Mutex<Option<(Instant, Failure)>>,
     client: OnceCell<Client>,
     has_read: AtomicBool,
 }
@@ -47,8 +50,18 @@ impl Session {
             max_queued_bytes: usize::MAX,
             ..ClientOptions::default()
         };
-        let (node_errors, chain, reader, client, has_read) = Default::default();
-        Self { node_errors, config, trust_file, options, chain, reader, client, has_read }
+        let (node_errors, chain, reader, connect_failure, client, has_read) = Default::default();
+        Self {
+            node_errors,
+            config,
+            trust_file,
+            options,
+            chain,
+            reader,
+            connect_failure,
+            client,
+            has_read,
+        }
     }
 
     pub fn get_name(&self) -> Name {
@@ -63,11 +76,37 @@ impl Session {
         self.reader.get()
     }
 
-    /// Concurrent first calls each connect, so that none waits for the timeouts of the others.
+    /// Concurrent first calls share one attempt, because each needs descriptors. If it finds no node, a later
+    /// call tries for the rest of its own timeout.
     pub async fn connect_reader(&self) -> Result<&ChainReader, Failure> {
         if let Some(reader) = self.reader.get() {
             return Ok(reader);
         }
+        let started_at = Instant::now();
+        let deadline = started_at + self.get_read_timeout();
+        let (mut latest_failure, has_waited) = match self.connect_failure.try_lock() {
+            Ok(guard) => (guard, false),
+            Err(_) => (self.connect_failure.lock().await, true),
+        };
+        if let Some(reader) = self.reader.get() {
+            return Ok(reader);
+        }
+        let failure = match latest_failure.clone() {
+            Some((failed_at, failure)) if failed_at > started_at => failure,
+            _ => Failure::new(Exception::Unavailable, "no node answered within read_timeout_s"),
+        };
+        let result = if !has_waited {
+            self.create_reader().await
+        } else if failure.is_unavailable() && Instant::now() < deadline {
+            timeout_at(deadline, self.create_reader()).await.unwrap_or(Err(failure))
+        } else {
+            return Err(failure);
+        };
+        *latest_failure = result.as_ref().err().map(|failure| (Instant::now(), failure.clone()));
+        result
+    }
+
+    async fn create_reader(&self) -> Result<&ChainReader, Failure> {
         let SessionConfig { name, ref signing_key, verified_height, .. } = self.config;
         let chain = self.chain.get_or_init(|| self.create_chain()).clone()?;
         let credentials = Credentials::Key { name, key: signing_key.clone() };

@@ -37,7 +37,7 @@ class Task:
 @final
 class Notifier:
     def get_descriptor(self) -> int | None:
-        """It is readable while there are keys. There is none at the limit on open files, or in a forked child."""
+        """It is readable while there are keys. There is none if descriptors are scarce, or in a forked child."""
 
     def take_keys(self) -> list[int]: ...
     def close(self) -> None: ...

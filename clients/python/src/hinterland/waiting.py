@@ -19,11 +19,14 @@ Completion = tuple[bool, str, list[_native.ProvenResult]]
 
 # A wait logs the queued warnings and detects a fork at this interval.
 _WAKE_INTERVAL_S = 0.5
-# The interval for a notifier without a descriptor.
+# The least interval for a notifier without a descriptor. A blocking call, of which there may be thousands, sleeps for a
+# fraction of the time that it has waited.
 _POLL_INTERVAL_S = 0.01
+_POLL_FRACTION = 0.1
 
 
 def wait_for_completion(task: _native.Task) -> Completion:
+    started_at = time.monotonic()
     with closing(_native.Notifier()) as notifier:
         task.add_notifier(notifier, 0)
         while True:
@@ -31,13 +34,13 @@ def wait_for_completion(task: _native.Task) -> Completion:
             log_queued_warnings()
             if completion:
                 return completion
-            _wait_until_readable(notifier.get_descriptor())
+            _wait_until_readable(notifier.get_descriptor(), time.monotonic() - started_at)
 
 
-def _wait_until_readable(descriptor: int | None) -> None:
+def _wait_until_readable(descriptor: int | None, elapsed_s: float) -> None:
     """Looks the functions up at each call, because gevent and eventlet may patch them after the import."""
     if descriptor is None:
-        time.sleep(_POLL_INTERVAL_S)
+        time.sleep(min(max(_POLL_FRACTION * elapsed_s, _POLL_INTERVAL_S), _WAKE_INTERVAL_S))
     elif hasattr(select, "poll"):
         poller = select.poll()
         poller.register(descriptor, select.POLLIN)
