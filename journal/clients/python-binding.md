@@ -14,7 +14,7 @@ The Python package had its own routing, retries, results and quorum reads, in ab
 | One queue per process, from which a daemon thread completes `concurrent.futures.Future`s | Chosen at first, in `af0a0121`. It [hung](../bugs/python-calls-hang-in-servers.md) wherever the host restricts or replaces threads |
 | One eventfd per blocking call, and one per event loop | Chosen. No Rust thread calls Python, and the caller waits in `select.poll` or `add_reader`, which gevent patches. Both forms share every call |
 
-A descriptor exists only during a wait, so a daemon has none to close between calls. At the limit on open files a wait polls every 10 ms, because its trades are already on their way.
+A descriptor exists only during a wait, so a daemon has none to close between calls. A wait that gets none polls, because its trades are already on their way.
 Only the conversion of over 500 items for asyncio uses a Python thread, and it runs on the loop if none can start.
 
 Each client has its own runtime with two threads. `close` can then end everything of one client, and a thread-local tells whose node an error in the trace belongs to, which fills `node_errors`.
