@@ -18,19 +18,13 @@ const LISTING_INTERVAL_FACTOR: u32 = 200;
 pub(crate) struct DiskMeter {
     data_directory: PathBuf,
     budget: DiskBudget,
-    capacity_bytes: u64,
     listing_at: Instant,
 }
 
 impl DiskMeter {
     pub fn new(data_directory: PathBuf) -> Self {
         let budget = DiskBudget::UNLIMITED;
-        Self { data_directory, budget, capacity_bytes: 0, listing_at: Instant::now() }
-    }
-
-    /// Returns the size of the file system.
-    pub fn get_capacity_bytes(&self) -> u64 {
-        self.capacity_bytes
+        Self { data_directory, budget, listing_at: Instant::now() }
     }
 
     /// It may block. If the file system gives no answer, the previous figures remain.
@@ -39,18 +33,23 @@ impl DiskMeter {
         else {
             return self.budget;
         };
-        self.capacity_bytes = capacity_bytes;
         let start = Instant::now();
         if self.listing_at <= start {
             let (member_index_bytes, trade_index_bytes) = (0, 0);
             let total_bytes = available_bytes;
-            self.budget =
-                DiskBudget { total_bytes, available_bytes, member_index_bytes, trade_index_bytes };
+            self.budget = DiskBudget {
+                total_bytes,
+                available_bytes,
+                capacity_bytes,
+                member_index_bytes,
+                trade_index_bytes,
+            };
             add_files(&self.data_directory, &mut self.budget);
             self.listing_at =
                 start + MIN_LISTING_INTERVAL.max(start.elapsed() * LISTING_INTERVAL_FACTOR);
         }
-        self.budget.available_bytes = available_bytes;
+        (self.budget.available_bytes, self.budget.capacity_bytes) =
+            (available_bytes, capacity_bytes);
         self.budget
     }
 }

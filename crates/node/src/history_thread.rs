@@ -270,7 +270,7 @@ impl HistoryThread {
         step: impl FnOnce(&mut History, &Observation) -> Result<T, Fork>,
     ) -> Result<T, Fork> {
         let disk = self.disk_meter.measure_budget();
-        self.health.set_disk_space(disk, self.disk_meter.get_capacity_bytes());
+        self.health.set_disk_space(disk, disk.capacity_bytes);
         let observation = Observation {
             now: clock::Instant(self.started_at.elapsed()),
             chain: &self.epochs.get_chain(),

@@ -360,6 +360,7 @@ fn member_index_is_deleted_before_the_backfill_stops() {
     let create_budget = |available_gib, member_gib, trade_gib| DiskBudget {
         total_bytes: 100 * GIB,
         available_bytes: available_gib * GIB,
+        capacity_bytes: 100 * GIB,
         member_index_bytes: member_gib * GIB,
         trade_index_bytes: trade_gib * GIB,
     };
@@ -369,6 +370,28 @@ fn member_index_is_deleted_before_the_backfill_stops() {
     assert!(budgets.iter().all(DiskBudget::permits_expired_blocks));
     // The space that a merge needs is not spare.
     assert!(!create_budget(14, 40, 5).permits_retained_blocks());
+}
+
+#[test]
+fn nodes_on_one_file_system_keep_the_sum_of_their_transaction_reserves() {
+    // The last case is a small node on a file system that other programs have filled.
+    for (capacity_mib, own_mib, expected_mib) in [
+        (40, 34, 6),
+        (240, 35, 30),
+        (100_000, 97_500, 2_500),
+        (100_000, 12_187, 2_500),
+        (1_000_000, 10, 96),
+    ] {
+        let create_budget = |available_mib: u64| DiskBudget {
+            total_bytes: (own_mib + available_mib) << 20,
+            available_bytes: available_mib << 20,
+            capacity_bytes: capacity_mib << 20,
+            ..DiskBudget::UNLIMITED
+        };
+        let [above, below] = [expected_mib, expected_mib - 1].map(create_budget);
+        assert!(above.permits_trades() && !below.permits_trades(), "{above:?}");
+        assert_eq!(above.get_index_budget(), IndexBudget::Shrink, "{above:?}");
+    }
 }
 
 #[test]
