@@ -15,12 +15,13 @@ None of the rejected options was built.
 | Stop voting after a step | The chain halts until an operator acts, although the node still knows the time |
 | Keep counting from the earlier time, with `CLOCK_BOOTTIME` | Chosen. Trades keep settling |
 
-Every role does so, because a leader's first round and a producer's slot also come from the clock. Heartbeats carry the same time, so a step does not reach the validators' median.
+Every role does so, because a leader's first round and a producer's slot also come from the clock. Heartbeats carry the same time, so a step does not reach the other nodes.
 
 ## When a node follows the step
 
 - **The clock agrees with the latest final block.** That block has a quorum's check of its time, so a validator whose slow clock is corrected rejoins.
-- **The clock agrees with the validators' median.** If the slow clocks have stalled the chain, there is no recent block. Leaders and producers report that median, and could lie, but only to confirm a step that the node's own clock has made.
+- **The clock agrees with the time that f + 1 validators have reached.** If the slow clocks have stalled the chain, there is no recent block. With f or fewer at the new time, the others are a quorum that can keep the old one.
+  [The median was wrong](../bugs/median-confirmed-clock-steps.md) for this. Leaders and producers report that time, and could lie, but only to confirm a step that the node's own clock has made.
 - **SIGUSR1.** All clocks may have been slow, or all virtual machines paused. A restart also confirms a step, but costs a vote meanwhile.
 
 A step back is followed at once, and moves the reference only once the chain agrees, so clocks that were all set back may return. A step of up to 2 s is followed, because its correction stalls the chain for under 5 s.
@@ -28,5 +29,6 @@ A step back is followed at once, and moves the reference only once the chain agr
 ## Cost and limits
 
 - A true step of all clocks needs an operator. Until then the chain's time is behind, so gates close late, and `status` fails.
+- If a quorum has stepped and one of its validators fails, neither time has a quorum until an operator confirms the step. The f others could be lying.
 - A node that starts cannot tell a wrong clock from an outage. Neither can a node that switches its release during the step.
 - Repeated steps of under 2 s add up, and a clock that drifts is not detected, because both clocks share its frequency.

@@ -167,7 +167,7 @@ fn chain_follows_a_step_of_all_clocks_only_once_it_is_confirmed() {
     assert!(!wait_for_value("a block", is_chain_ahead));
 
     workspace.write_file("step", "");
-    for node in ["validator-1", "validator-2", "validator-3"] {
+    for node in ["validator-2", "validator-3"] {
         workspace.open_devnet().signal_node(node.parse().unwrap(), Signal::SIGUSR1).unwrap();
     }
     wait_for_value("a block of the confirmed time", || is_chain_ahead()?.then_some(()));

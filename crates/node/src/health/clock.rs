@@ -38,6 +38,13 @@ impl Offset {
         (self.min_ms > tolerance_ms || self.max_ms < -tolerance_ms).then(|| self.estimate_ms())
     }
 
+    /// Returns the latest offset that `count` of `offsets` have certainly reached.
+    pub fn find_reached(offsets: &[Self], count: usize) -> Option<Self> {
+        let mut minima = Vec::from_iter(offsets.iter().map(|offset| offset.min_ms));
+        minima.sort_unstable();
+        Some(Self::from_exact(minima[minima.len().checked_sub(count)?]))
+    }
+
     /// Returns the bounds on the median of `offsets`. Of two middle values, the one nearer to `own`
     /// is the median. A minority of false offsets cannot move it outside the true ones.
     pub fn find_median(offsets: &[Self], own: Self) -> Option<Self> {
@@ -67,6 +74,17 @@ mod tests {
         assert_eq!(find_median_ms(&[498, MAX_MILLISECONDS, 502]), Some(502));
         assert_eq!(find_median_ms(&[-60_000, -60_000, 1, 2]), Some(1));
         assert_eq!(find_median_ms(&[60_000, 60_000, 1, 2]), Some(2));
+    }
+
+    #[test]
+    fn an_offset_is_reached_only_by_enough_clocks_however_few_answer() {
+        let find_reached_ms = |offsets_ms: &[i64]| {
+            let offsets = Vec::from_iter(offsets_ms.iter().copied().map(Offset::from_exact));
+            Offset::find_reached(&offsets, 3).map(Offset::estimate_ms)
+        };
+        assert_eq!(find_reached_ms(&[60_000, 0]), None);
+        assert_eq!(find_reached_ms(&[60_000, 0, 60_000]), Some(0));
+        assert_eq!(find_reached_ms(&[0, -9_000, 1, -9_000, -9_000, 2, -9_000]), Some(0));
     }
 
     #[test]

@@ -22,6 +22,8 @@ pub(super) struct SelfReport {
     pub warnings: BTreeSet<ProblemKind>,
     /// From an observer: how far its system clock is ahead of the validators' median.
     pub clock_offset_ms: Option<i64>,
+    /// From an observer: how far its system clock is ahead of the time that f + 1 validators have reached.
+    pub reached_time_offset_ms: Option<i64>,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]

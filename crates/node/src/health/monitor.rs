@@ -249,12 +249,37 @@ impl Monitor {
                 .filter_map(|id| self.get_live_session(id, now_ms).ok()?.0.clock)
                 .collect();
         }
-        let read_median = |observer| {
+        self.list_reported_clocks(now_ms, |report| report.clock_offset_ms)
+    }
+
+    /// Returns the clock that each observer reports by `find_offset_ms` from its own.
+    fn list_reported_clocks(
+        &self,
+        now_ms: i64,
+        find_offset_ms: impl Fn(&SelfReport) -> Option<i64>,
+    ) -> Vec<Offset> {
+        let read_clock = |observer| {
             let (session, report) = self.get_live_session(observer, now_ms).ok()?;
-            let offset = Offset::from_exact(limit_milliseconds(report.clock_offset_ms?));
+            let offset = Offset::from_exact(limit_milliseconds(find_offset_ms(report)?));
             Some(session.clock?.subtract(offset))
         };
-        self.iter_observers().filter_map(read_median).collect()
+        self.iter_observers().filter_map(read_clock).collect()
+    }
+
+    /// Lets the latest final block, or f + 1 of the validators' `clocks`, confirm a step of the system clock.
+    fn check_clock_step(&mut self, now_ms: i64, own_clock: Offset, clocks: &[Offset]) {
+        let reached = if is_observer(self.node) {
+            let reached = Offset::find_reached(clocks, self.chain.fault_threshold() + 1);
+            self.report.reached_time_offset_ms =
+                reached.map(|reached| own_clock.subtract(reached).max_ms);
+            reached
+        } else {
+            let reported =
+                self.list_reported_clocks(now_ms, |report| report.reached_time_offset_ms);
+            Offset::find_median(&reported, own_clock)
+        };
+        let reached_ms = reached.map(|reached| reached.min_ms + now_ms);
+        SYSTEM_CLOCK.compare_times(self.api.get_block_timestamp(), reached_ms);
     }
 
     fn update_diagnosis(&mut self) {
@@ -277,7 +302,7 @@ impl Monitor {
         }
         let status = self.handle.get_status();
         let time = Timestamp(system_time.0.saturating_add_signed(-clock_offset_ms.unwrap_or(0)));
-        SYSTEM_CLOCK.compare_times(self.api.get_block_timestamp(), time);
+        self.check_clock_step(now_ms, own_clock, &clocks);
         let is_before_genesis =
             status.known_height == Height(0) && time < self.chain.genesis().genesis_time_ms;
         if status.known_height != self.progress.0 || is_before_genesis {

@@ -73,15 +73,16 @@ impl SystemClock {
     }
 
     /// Confirms the system clock if it agrees with the time of the latest final block. A step forward
-    /// may also agree with the median of the validators, which leave out their own steps.
-    pub(super) fn compare_times(&self, block_time: Timestamp, median_time: Timestamp) {
-        let [block_ms, median_ms] = [block_time, median_time].map(convert_timestamp);
-        self.compare_reading(Reading::read_clocks(), block_ms, median_ms);
+    /// may also agree with `reached_ms`, the time of f + 1 validators, which leave out their own steps.
+    pub(super) fn compare_times(&self, block_time: Timestamp, reached_ms: Option<i64>) {
+        self.compare_reading(Reading::read_clocks(), convert_timestamp(block_time), reached_ms);
     }
 
-    fn compare_reading(&self, reading: Reading, block_ms: i64, median_ms: i64) {
+    fn compare_reading(&self, reading: Reading, block_ms: i64, reached_ms: Option<i64>) {
         let is_near = |time_ms: i64| (reading.system_ms - time_ms).abs() <= MAX_STEP_MS;
-        if is_near(block_ms) || (self.find_step_ms(reading).is_some() && is_near(median_ms)) {
+        if is_near(block_ms)
+            || (self.find_step_ms(reading).is_some() && reached_ms.is_some_and(is_near))
+        {
             self.confirm_reading(reading);
         }
     }
@@ -116,11 +117,15 @@ mod tests {
     }
 
     /// The clock starts with the first of `errors_ms`, and steps to each other one. Returns the last error
-    /// of its time, on a chain whose latest block and median have `block_error_ms` and `median_error_ms`.
-    fn compute_error_ms(errors_ms: &[i64], block_error_ms: i64, median_error_ms: i64) -> i64 {
+    /// of its time, on a chain whose latest block and validators have `block_error_ms` and `reached_error_ms`.
+    fn compute_error_ms(errors_ms: &[i64], block_error_ms: i64, reached_error_ms: i64) -> i64 {
         let clock = SystemClock::new(create_reading(errors_ms[0]));
         let times_ms = errors_ms.iter().copied().map(create_reading).map(|reading| {
-            clock.compare_reading(reading, NOW_MS + block_error_ms, NOW_MS + median_error_ms);
+            clock.compare_reading(
+                reading,
+                NOW_MS + block_error_ms,
+                Some(NOW_MS + reached_error_ms),
+            );
             clock.get_time_ms(reading)
         });
         times_ms.collect::<Vec<_>>().last().unwrap() - NOW_MS
@@ -142,7 +147,7 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_clock_is_corrected_if_the_chain_or_the_median_agrees() {
+    fn a_slow_clock_is_corrected_if_the_chain_or_enough_validators_agree() {
         assert_eq!(compute_error_ms(&[-HOUR_MS, 0], -500, -HOUR_MS), 0);
         assert_eq!(compute_error_ms(&[-HOUR_MS, 0], -60_000, 0), 0);
         assert_eq!(compute_error_ms(&[-HOUR_MS, 0], -HOUR_MS, -HOUR_MS), -HOUR_MS);
