@@ -9,6 +9,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | Defect | Test |
 |---|---|
 | A quorum of retired keys signs a block of another branch, which is a [limit of safety](../docs/concepts/promises.md#limits-of-safety) | `block_of_another_branch_does_not_verify…` |
+| With fewer than three archives, one node hides a reused id while the others are down, which is [a limit too](clients/slow-and-lying-record-nodes.md) | `one_of_two_archives_cannot_hide_a_result…` |
 | A failed change of the validators strands final blocks on intact disks | `change_to_a_validator_whose_keys_are_lost_is_undone_from_the_intact_disks` |
 | A restore revives a replaced key | `key_that_was_replaced_after_the_backup_stays_void` |
 | A forked branch that has changed the nodes continues | `fork_halts_both_branches_although_one_has_changed_the_nodes` |
@@ -85,7 +86,6 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | `six-cores` misses its p99 of 570 ms, because a block takes each node 10 ms of the shared cores. With less CPU time it collapses, with many changes of the term | [One machine](measurements/six-cores.md) |
 | `members-one-core` and a recovery from an empty disk have not run with 180 million retained identities. `fill_devnet --participants 2000` is meant for such a chain | No measurement |
 | Two files of 1,000,000 trades in opposite order once ended with `quota_exceeded` and `unknown`, on two cores that a compiler shared. The [lock of pacing](data-path/pacing-lock.md) was a suspect, and two runs on busy cores passed after its fix. The cause was not isolated | One of two runs of `2ce0b7b` |
-| If the operators book a trade under an old trade's identity with no later delivery, a resubmission of the old trade may be refused instead of getting its result | Reading by a tester (a model) |
 
 ## Members and storage
 

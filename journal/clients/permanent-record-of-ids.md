@@ -1,5 +1,7 @@
 # The permanent record of trade ids
 
+[One check of reused ids](one-check-of-ids.md) and [slow and lying nodes](slow-and-lying-record-nodes.md) have since changed who looks up, and how long a node is awaited.
+
 ## Problem
 
 The ledger frees an identity 1 h after its gate. If a member corrected a row to an earlier delivery and later ran the old file, the old row settled as a second

@@ -1,5 +1,7 @@
 # A silent archive and the gateway's latency
 
+A [budget per node](../clients/slow-and-lying-record-nodes.md) has since replaced the probe.
+
 ## Problem
 
 The gateway checks each trade for a reused id before it sends it, and waits for two archives, so that one faulty archive cannot hide an earlier result. Each check started without a memory of the last one.

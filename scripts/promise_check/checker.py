@@ -697,9 +697,7 @@ class Checker:
                 is_correct = outcome in own_outcomes or (
                     outcome == "conflict" and any(result[4] != terms and result[0] > floor for result in finals)
                 )
-                is_correct |= (outcome, event["source"]) == ("conflict", "command") and any(
-                    result[4].quarter_hour < terms[4] for result in finals
-                )
+                is_correct |= outcome == "conflict" and any(result[4].quarter_hour < terms[4] for result in finals)
                 is_correct |= event["operation"] == "withdraw" and any(
                     row[0] > floor and (row[1], row[2], row[4]) == (event["participant"], "withdraw", outcome)
                     for row in confirmations

@@ -68,6 +68,13 @@ class Proxy(ThreadingHTTPServer):
         refusal = status, {"code": code, "message": ""}
         self.intercept = lambda node, path, forward: refusal if path.startswith(path_prefix) else forward()
 
+    def refuse_results(self, status, code):
+        """Refuses the reads of stored results, and forwards the lookup of ids that precedes a batch."""
+        refusal = status, {"code": code, "message": ""}
+        self.intercept = lambda node, path, forward: (
+            refusal if path.startswith("/v1/results") and not path.startswith("/v1/results/lookup") else forward()
+        )
+
     def forward_requests(self):
         self.intercept = forward_request
 

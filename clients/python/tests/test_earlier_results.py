@@ -9,6 +9,13 @@ from devnet import create_trade
 from hinterland import UnavailableError
 
 
+@pytest.fixture(autouse=True)
+def remove_markers(devnet):
+    """Other tests of the shared devnet have silenced its producers."""
+    for path in devnet.directory.glob("*.silent"):
+        path.unlink()
+
+
 @pytest.fixture
 def settled_trade(create_client):
     trade = create_trade()
@@ -66,3 +73,24 @@ def test_lookup_fails_without_a_node_that_keeps_the_record(create_client, proxy)
     proxy.intercept = lambda node, path, forward: (502, {}) if node.startswith("producer") else forward()
     with pytest.raises(UnavailableError):
         create_client("utility-000", endpoints=proxy.endpoints, read_timeout_s=2).find_earlier_results([create_trade()])
+
+
+@pytest.mark.parametrize(("allow_id_reuse", "expected_outcome"), [(False, "unknown"), (True, "settled")])
+def test_trade_is_sent_only_after_the_lookup_of_its_id(create_client, proxy, allow_id_reuse, expected_outcome):
+    def intercept(node, path, forward):
+        paths.append(path)
+        return (502, {}) if path.startswith("/v1/results/lookup") else forward()
+
+    paths, proxy.intercept = [], intercept
+    client = create_client("exchange", endpoints=proxy.endpoints, allow_id_reuse=allow_id_reuse)
+    submission = client.submit([create_trade()], timeout_s=30 if allow_id_reuse else 2)
+    assert submission.get_resolutions()[0].outcome == expected_outcome
+    assert any(path.startswith("/v1/batches") for path in paths) == allow_id_reuse
+
+
+def test_reused_id_gets_conflict_without_being_sent(create_client, proxy, settled_trade):
+    paths = []
+    proxy.intercept = lambda node, path, forward: paths.append(path) or forward()
+    submission = create_client("exchange", endpoints=proxy.endpoints).submit([delay_delivery(settled_trade)])
+    assert submission.get_resolutions()[0].outcome == "conflict"
+    assert not any(path.startswith("/v1/batches") for path in paths)

@@ -70,7 +70,7 @@ def test_only_a_correction_supersedes_an_unsent_trade(create_client, proxy):
 def test_unavailable_original_result_leaves_only_its_own_trade_unknown(create_client, proxy):
     old, new = create_trade(), create_trade()
     create_client("exchange").submit([old])
-    proxy.refuse_requests("/v1/results", 410, "pruned")
+    proxy.refuse_results(410, "pruned")
     submission = create_client("utility-000", endpoints=proxy.endpoints).submit([old, new], timeout_s=0)
     with ThreadPoolExecutor() as executor:
         waiting = executor.submit(submission.wait_until_resolved)
@@ -87,7 +87,7 @@ def test_agent_that_is_revoked_during_a_resubmission_gets_every_resolution(devne
     repeated = create_trade(buyer="utility-002")
     client = create_client("exchange", endpoints=proxy.endpoints)
     client.submit([repeated])
-    proxy.refuse_requests("/v1/results", 503, "overloaded")
+    proxy.refuse_results(503, "overloaded")
     submission = client.submit([repeated, create_trade()], timeout_s=0)
     while list_outcomes(submission) != ["unknown", "settled"]:
         submission.wait_until_executed(0.1)

@@ -1,6 +1,6 @@
 //! The lookup of many identities in the permanent record of final results.
 
-use hinterland_types::{Height, Name, QuarterHour, TradeId};
+use hinterland_types::{Height, Name, QuarterHour, ResultLocation, TradeId};
 use serde::{Deserialize, Serialize};
 
 /// The limit on the `trade_ids` of all groups of a [`LookupRequest`].
@@ -41,8 +41,15 @@ pub struct LookupResponse {
 pub struct RecordedResult {
     /// The index of the identity in the request, counted across the groups.
     pub index: usize,
-    /// The identity is free only for a later delivery. It is at least that of the result's trade.
-    pub delivery_start: QuarterHour,
-    pub height: Height,
-    pub leaf_index: u32,
+    /// That of the result's trade. This and the following fields are null if the identity may have a result,
+    /// and the node cannot read that part of its record.
+    pub delivery_start: Option<QuarterHour>,
+    pub height: Option<Height>,
+    pub leaf_index: Option<u32>,
+}
+
+impl RecordedResult {
+    pub fn get_location(&self) -> Option<ResultLocation> {
+        Some(ResultLocation { height: self.height?, leaf_index: self.leaf_index? })
+    }
 }

@@ -278,7 +278,8 @@ impl BlockSource {
         Some(self.history_budget.get()?.acquire_permit().await)
     }
 
-    fn rebuild_block(&self, height: Height) -> ApiResult<Arc<ProvableBlock>> {
+    /// Like [`Self::load_block`], on the calling thread.
+    pub fn rebuild_block(&self, height: Height) -> ApiResult<Arc<ProvableBlock>> {
         let _lock = self.rebuild_locks[height.0 as usize % REBUILD_LOCK_COUNT].lock();
         if let Some(block) = self.find_cached(height) {
             return Ok(block);

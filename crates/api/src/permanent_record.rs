@@ -44,12 +44,12 @@ impl ServerState {
     }
 
     /// Returns the latest entry of each of `identities` that has one in `view`, by its index in them.
-    /// It blocks.
+    /// It is `None` if the record may have one and cannot be read, as in an outage of the object store. It blocks.
     pub fn find_permanent_entries(
         &self,
         view: &LedgerView,
         identities: &[IdentityDigest],
-    ) -> ApiResult<BTreeMap<usize, IndexEntry>> {
+    ) -> ApiResult<BTreeMap<usize, Option<IndexEntry>>> {
         let status = self.get_status();
         let (name, view_time) = (status.name, self.chain.get_slot_start(view.block().slot));
         if status.state != NodeState::Active && self.node.read_time() > view_time + MAX_LAG {
@@ -71,16 +71,17 @@ impl ServerState {
         &self,
         view: &LedgerView,
         identities: &[IdentityDigest],
-    ) -> ApiResult<BTreeMap<usize, IndexEntry>> {
-        let mut entries = BTreeMap::from_iter(view.find_entries(identities));
+    ) -> ApiResult<BTreeMap<usize, Option<IndexEntry>>> {
+        let entries = BTreeMap::from_iter(view.find_entries(identities));
         // The trade index may have dropped the successor of an expired entry, and never that of another.
         let is_latest = |entry: &IndexEntry| entry.delivery_start >= view.get_oldest_retained();
         let indexes =
             (0..identities.len()).filter(|index| !entries.get(index).is_some_and(is_latest));
         let (indexes, identities): (Vec<_>, Vec<_>) = indexes.map(|i| (i, identities[i])).unzip();
+        let mut entries = BTreeMap::from_iter(entries.into_iter().map(|(i, e)| (i, Some(e))));
         for (index, entry) in self.search_record(view, &identities)? {
             let latest = entries.entry(indexes[index]).or_insert(entry);
-            if entry.location.height() > latest.location.height() {
+            if entry.zip(*latest).is_none_or(|(entry, latest)| entry.location > latest.location) {
                 *latest = entry;
             }
         }
@@ -91,7 +92,7 @@ impl ServerState {
         &self,
         view: &LedgerView,
         identities: &[IdentityDigest],
-    ) -> ApiResult<Vec<(usize, IndexEntry)>> {
+    ) -> ApiResult<Vec<(usize, Option<IndexEntry>)>> {
         let (record, recorded_slot) = self.get_record().unzip();
         if self.measure_lag(recorded_slot.unwrap_or(Slot(0)), view.get_expiry_slot()) > MAX_LAG {
             let message = format_args!(
@@ -102,7 +103,13 @@ impl ServerState {
             return Err(ApiError::new(ErrorCode::StorageUnavailable, message));
         }
         let Some(record) = record else { return Ok(Vec::new()) };
-        let mut entries = record.find_entries(identities)?;
+        let mut entries = match record.find_entries(identities) {
+            Ok(entries) => Vec::from_iter(entries.into_iter().map(|(i, entry)| (i, Some(entry)))),
+            Err(error) => {
+                tracing::debug!(%error, "only the filters of the identity record answer a lookup");
+                record.list_candidates(identities)?.into_iter().map(|i| (i, None)).collect()
+            }
+        };
         // The recorder closes the record before it removes blocks.
         if !self.get_record().is_some_and(|(current, _)| Arc::ptr_eq(&current, &record)) {
             return Err(ApiError::new(
@@ -110,7 +117,8 @@ impl ServerState {
                 "the identity record is being rebuilt",
             ));
         }
-        entries.retain(|(_, entry)| entry.location.height() <= view.block().height);
+        entries
+            .retain(|(_, entry)| entry.is_none_or(|e| e.location.height() <= view.block().height));
         Ok(entries)
     }
 

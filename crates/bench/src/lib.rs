@@ -60,7 +60,8 @@ pub struct Options {
     pub start_time: Option<Timestamp>,
     /// The file that gets one JSON line per row of the workload.
     pub history_file: Option<PathBuf>,
-    /// The settings of every client. `signing` overrides `sign_each_confirmation`.
+    /// The settings of every client. `signing` overrides `sign_each_confirmation`. The default has
+    /// `allow_id_reuse`, because generated ids are new.
     pub client: ClientOptions,
 }
 
@@ -72,7 +73,7 @@ impl Default for Options {
             warm_up: Duration::ZERO,
             start_time: None,
             history_file: None,
-            client: ClientOptions::default(),
+            client: ClientOptions { allow_id_reuse: true, ..ClientOptions::default() },
         }
     }
 }

@@ -21,11 +21,12 @@ impl ReceiptSample {
         }
         self.offer_count += 1;
         let (_, resolution) = &updates.resolutions[rand::random_range(..updates.resolutions.len())];
+        let Some(result) = resolution.result() else { return };
         if self.receipts.len() < RECEIPT_SAMPLE_SIZE {
-            self.receipts.push(resolution.result().create_receipt());
+            self.receipts.push(result.create_receipt());
         } else if let Some(receipt) = self.receipts.get_mut(rand::random_range(..self.offer_count))
         {
-            *receipt = resolution.result().create_receipt();
+            *receipt = result.create_receipt();
         }
     }
 

@@ -209,8 +209,8 @@ impl Load {
         let resolved = updates.resolutions.iter().map(|(tag, resolution)| {
             let outcome = resolution.outcome();
             let result = resolution.result();
-            let height = result.height();
-            let block_id = Some(result.block_id());
+            let height = result.map(|result| result.height()).unwrap_or_default();
+            let block_id = result.map(|result| result.block_id());
             (*tag, Answer::Resolved(ProvenOutcome { outcome, height, block_id }))
         });
         let pending_answer = match updates.batches.first().filter(|_| self.is_one_sided) {

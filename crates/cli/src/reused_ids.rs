@@ -1,47 +1,33 @@
-//! Finds the rows of a file that could settle a second trade under an earlier trade's `trade_id`.
+//! Explains why a trade under a used `trade_id` is not sent.
 
-use anyhow::{Context, Result};
-use hinterland_client::{ChainReader, Objection};
-use hinterland_trade_import::TradeList;
-use hinterland_types::{Name, Outcome};
+use hinterland_client::{ResultHandle, ScreeningBacklog};
 
-const MAX_EXPLAINED_ROWS: usize = 50;
-/// This many trades are unpacked at a time.
-const PART_LENGTH: usize = 50_000;
+pub const MAX_EXPLAINED_ROWS: usize = 50;
 
-/// Returns the index and the outcome of each of `trades` that must not be sent, and prints their
-/// earlier results.
-pub async fn find_refused_trades(
-    reader: &ChainReader,
-    signer: Name,
-    trades: &TradeList,
-) -> Result<Vec<(usize, Outcome)>> {
-    let (mut finder, mut refusals) = (reader.create_result_finder(), Vec::new());
-    let mut explained_count = 0;
-    for start in (0..trades.trade_count()).step_by(PART_LENGTH) {
-        let indexes = start..trades.trade_count().min(start + PART_LENGTH);
-        let part = Vec::from_iter(indexes.clone().map(|index| trades.get_trade(index)));
-        let objections = finder.screen_trades(signer, &Vec::from_iter(&part)).await.context(
-            "nothing was sent, because no node with the permanent record could tell whether a trade_id \
-             has been used before. Try again, or pass --allow-id-reuse to send the file without this check",
-        )?;
-        for (index, objection) in indexes.zip(objections).filter_map(|(i, found)| Some((i, found?)))
-        {
-            refusals.push((index, objection.outcome()));
-            if let Objection::ReusedId(result) = objection
-                && explained_count < MAX_EXPLAINED_ROWS
-            {
-                explained_count += 1;
-                eprintln!(
-                    "trade {} is not sent: its trade_id has the result {} at height {}, with \
-                     delivery_start {}",
-                    result.trade().to_identity(),
-                    result.outcome(),
-                    result.height(),
-                    result.trade().delivery_start
-                );
-            }
-        }
-    }
-    Ok(refusals)
+pub fn print_earlier_result(result: &ResultHandle) {
+    eprintln!(
+        "trade {} is refused: its trade_id has the result {} at height {}, with delivery_start {}",
+        result.trade().to_identity(),
+        result.outcome(),
+        result.height(),
+        result.trade().delivery_start
+    );
+}
+
+/// Explains the rows, out of `trade_count`, that have no verdict. `unqueued_count` others have not reached the client.
+pub fn print_screening_backlog(
+    backlog: ScreeningBacklog,
+    trade_count: usize,
+    unqueued_count: usize,
+) {
+    let summary = match backlog.trade_count {
+        0 => return,
+        count if count + unqueued_count == trade_count => "nothing was sent".to_owned(),
+        count => format!("{count} trades were not sent"),
+    };
+    let cause = backlog.last_failure.map_or(String::new(), |error| format!(": {error}"));
+    eprintln!(
+        "error: {summary}, because no node with the permanent record has told whether a trade_id has been \
+         used before. Try again, or pass --allow-id-reuse to send the file without this check{cause}"
+    );
 }

@@ -89,31 +89,36 @@ pub enum Resolution {
     /// `outside_limits` or `not_pending`. No confirmation changed, and confirmed terms are not
     /// pending. `unauthorised` says nothing about an earlier result.
     Refused(ResultHandle),
+    /// The verified directory shows that a party has revoked this agent, which therefore cannot look up
+    /// the `trade_id`. The trade was not sent.
+    Unauthorised,
 }
 
 impl Resolution {
-    /// Returns the result that proves the resolution.
-    pub fn result(&self) -> &ResultHandle {
+    /// Returns the result that proves the resolution. Only `Unauthorised` has none.
+    pub fn result(&self) -> Option<&ResultHandle> {
         match self {
-            Self::Final(result) | Self::Conflict(result) | Self::Refused(result) => result,
+            Self::Final(result) | Self::Conflict(result) | Self::Refused(result) => Some(result),
+            Self::Unauthorised => None,
         }
     }
 
     /// Returns whether this is a replacement that another process's has overtaken. It may have
     /// executed first in its block, in which case the `mismatch` is that of another batch.
     pub fn is_superseded(&self) -> bool {
-        self.result().is_superseded
+        self.result().is_some_and(|result| result.is_superseded)
     }
 
     /// Returns whether the submitted terms have settled earlier, and the operators have reversed them.
     pub fn is_cancelled(&self) -> bool {
-        self.result().cancellation.is_some()
+        self.result().is_some_and(|result| result.cancellation.is_some())
     }
 
     /// Returns the outcome for the submitted terms. It is never `Pending` or `Duplicate`.
     pub fn outcome(&self) -> Outcome {
         match self {
             Self::Conflict(_) => Outcome::Conflict,
+            Self::Unauthorised => Outcome::Unauthorised,
             Self::Final(result) | Self::Refused(result) => result.outcome(),
         }
     }

@@ -2,6 +2,7 @@
 
 mod order;
 mod quota;
+mod screening;
 #[cfg(test)]
 mod tests;
 
@@ -56,6 +57,8 @@ struct Entry<R> {
     is_corrected: bool,
     /// Whether such a submission replaces or withdraws it, so that it is not sent again.
     is_superseded: bool,
+    /// Whether it waits for the check of its id, and is in no queue.
+    is_unscreened: bool,
     /// Whether a batch that may still execute holds it.
     is_in_batch: bool,
     /// The greatest first expiry of the identity's earlier submissions.
@@ -81,6 +84,8 @@ pub struct Duplicate<R> {
 pub struct RequiredReads<R> {
     pub duplicates: Vec<Duplicate<R>>,
     pub refusals: Vec<Refusal>,
+    /// Each needs a call of [`Tracker::accept_id`] or [`Tracker::refuse_id`].
+    pub unscreened: Vec<(EntryKey, Trade)>,
     /// Each with an answer that its terms also get once their result is no longer retained.
     pub searches: Vec<(QueuedTrade<R>, Resolution)>,
     /// Whether [`Tracker::apply_open_items`] must be called.
@@ -92,6 +97,7 @@ impl<R> Default for RequiredReads<R> {
         Self {
             duplicates: Vec::new(),
             refusals: Vec::new(),
+            unscreened: Vec::new(),
             searches: Vec::new(),
             needs_open_items: false,
         }
@@ -132,6 +138,8 @@ pub struct Tracker<R> {
     /// Selects the submissions that a later replacement or withdrawal ends before their next batch.
     /// The others execute first, because their recipients need a result of the ledger.
     pub may_supersede: fn(&R) -> bool,
+    /// Selects the submissions that are signed only after the check of their ids.
+    pub needs_screening: fn(&R) -> bool,
     superseded: Vec<QueuedTrade<R>>,
 }
 
@@ -157,6 +165,7 @@ impl<R> Tracker<R> {
             required_reads: RequiredReads::default(),
             quota: QuotaRetries::new(quota_timeout, block_interval),
             may_supersede: |_| false,
+            needs_screening: |_| false,
             superseded: Vec::new(),
         }
     }
@@ -174,6 +183,7 @@ impl<R> Tracker<R> {
             has_repeated_mismatch: false,
             is_corrected: false,
             is_superseded: false,
+            is_unscreened: false,
             is_in_batch: false,
             min_first_expiry: Slot(0),
             stopped_replacement: None,
@@ -182,6 +192,7 @@ impl<R> Tracker<R> {
             has_unused_match: false,
         };
         let key = self.entries.insert(entry);
+        self.request_screening(key);
         self.correct_earlier_entries(key);
         self.enqueue_entry(key);
         self.keys_by_identity.insert_unique(identity_hash, (identity_hash, key), |item| item.0);

@@ -128,6 +128,9 @@ impl ChainReader {
     ///
     /// The nodes refuse a payment whose reference looks like that of an earlier payment with the
     /// same participant, direction and amount, unless its row has `allow_similar_reference`.
+    ///
+    /// Unless the options have `allow_id_reuse`, the ids of a replacement or a close-out are looked up first,
+    /// which needs the credentials of an operator or an auditor.
     pub async fn submit_transaction(
         &self,
         signed: &SignedTransaction,
@@ -155,6 +158,10 @@ impl ChainReader {
             Some(Ok(receipt)) => return Ok(receipt),
             Some(refusal) => return self.find_final_result(transaction).await?.unwrap_or(refusal),
             None => {}
+        }
+        if let Err(failure) = self.check_booked_ids(transaction).await {
+            // A result may be that of this transaction, which the node above has not reached.
+            return self.find_final_result(transaction).await?.unwrap_or(Err(failure));
         }
         let submit = async |node| match self.request_receipt(node, signed).await {
             // The producer may lack the block of the result, or the transaction may have expired.

@@ -21,7 +21,7 @@ use crate::inbox::Inbox;
 use crate::open_items::OwnOpenItems;
 use crate::{
     ChainReader, ClientClosed, ClientOptions, ConfigError, Credentials, ReadError, Resolution,
-    SubmitError, Updates,
+    ScreeningBacklog, SubmitError, Updates,
 };
 
 /// A feed that is this long and a block interval behind the chain is current.
@@ -178,7 +178,13 @@ impl Client {
         let _ = has_stopped.await;
     }
 
-    /// Checks and queues `trade` without blocking. Dropping the future does not cancel the trade.
+    /// Tells why submissions have no answer while no node with the permanent record does.
+    pub fn get_screening_backlog(&self) -> ScreeningBacklog {
+        self.0.inbox.get_screening_backlog()
+    }
+
+    /// Checks and queues `trade` without blocking. Dropping the future does not cancel the trade. Unless the
+    /// options have `allow_id_reuse`, it gets `Conflict` unsent if its identity has a result with an earlier delivery.
     pub fn submit(&self, trade: Trade) -> Result<Submission, SubmitError> {
         self.submit_with_intent(trade, Intent::Confirm)
     }

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use hinterland_client_core::clock::get_slot_time;
 use hinterland_client_core::dispatcher::Dispatcher;
+use hinterland_types::MAX_BATCH_CONFIRMATIONS;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
@@ -16,12 +17,12 @@ use tokio::time::{sleep_until, timeout};
 use self::probes::ProducerProbes;
 use self::reads::TrackerReads;
 use self::requests::BatchRequests;
-use crate::ChainReader;
 use crate::closed_sessions::{AbandonedBatches, SessionGuard};
 use crate::delivery::{Delivery, Recipient};
 use crate::feed::Feed;
 use crate::inbox::Inbox;
 use crate::open_items::OwnOpenItems;
+use crate::{ChainReader, Objection};
 
 /// Runs until it is cancelled or the feed ends, which also cancels the tasks that it started.
 pub(crate) async fn run_driver(
@@ -35,6 +36,8 @@ pub(crate) async fn run_driver(
 ) {
     let participant = session_guard.0.signer;
     dispatcher.tracker.may_supersede = Recipient::may_supersede;
+    dispatcher.tracker.needs_screening =
+        if reader.allows_id_reuse() { |_| false } else { |_| true };
     let mut reads = TrackerReads::new(reader.clone(), participant, open_items, inbox.clone());
     let mut probes = ProducerProbes::new(reader.clone(), &dispatcher.router);
     let mut requests = BatchRequests::new(reader.clone());
@@ -51,7 +54,6 @@ pub(crate) async fn run_driver(
     loop {
         requests.refresh_token();
         probes.spawn_due_probes(&mut dispatcher.router);
-        reads.spawn_required_reads(&mut dispatcher.tracker);
         if has_block && probes.tasks.is_empty() {
             is_ready.send_if_modified(|is_ready| !std::mem::replace(is_ready, true));
         }
@@ -83,7 +85,14 @@ pub(crate) async fn run_driver(
             superseded.into_iter().for_each(|queued| delivery.add_superseded(queued));
             delivery.send_updates(&inbox.queued_bytes);
         }
-        inbox.set_wake_threshold(dispatcher.get_wake_threshold());
+        reads.spawn_required_reads(&mut dispatcher.tracker);
+        inbox.set_screening_backlog(reads.screener.get_backlog());
+        // A lookup starts at once, so that it overlaps the wait for the flush.
+        inbox.set_wake_threshold(match (reader.allows_id_reuse(), reads.screener.is_idle()) {
+            (true, _) => dispatcher.get_wake_threshold(),
+            (false, true) => 1,
+            (false, false) => MAX_BATCH_CONFIRMATIONS,
+        });
 
         let deadline = dispatcher.get_deadline(now);
         tokio::select! {
@@ -115,6 +124,16 @@ pub(crate) async fn run_driver(
             }
             Some(Ok((id, reply, received_at))) = requests.tasks.join_next() => {
                 dispatcher.handle_reply(reader.read_clock(), id, reply, received_at);
+            }
+            verdicts = reads.screener.wait_for_verdicts() => {
+                let mut delivery = Delivery::new(Instant::now());
+                for (key, objection) in verdicts {
+                    match objection.map(Objection::into_resolution) {
+                        Some(resolution) => dispatcher.tracker.refuse_id(key, resolution, &mut delivery),
+                        None => dispatcher.tracker.accept_id(key),
+                    }
+                }
+                delivery.send_updates(&inbox.queued_bytes);
             }
             Some(Ok(checked)) = reads.refusal_check.join_next() => {
                 let mut delivery = Delivery::new(Instant::now());

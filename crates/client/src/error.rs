@@ -6,6 +6,8 @@ use hinterland_api_types::{CursorMismatch, ErrorCode, ErrorResponse};
 use hinterland_trust::{Contradiction, TrustError};
 use hinterland_types::{BatchError, GenesisError, Name, NodeId, TradeError};
 
+use crate::ResultHandle;
+
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
     #[error("cannot read {}: {source}", path.display())]
@@ -65,6 +67,13 @@ pub enum TransactionFailure {
     /// The trust file cannot be written, so nothing was sent.
     #[error(transparent)]
     Trust(Box<TrustError>),
+    /// The identities of booked trades have these results, so nothing was sent.
+    #[error("nothing was sent, because {} of the booked trades have a trade_id with a final result", .0.len())]
+    ReusedIds(Vec<ResultHandle>),
+    #[error("nothing was sent, because the lookup of the booked trades' ids has failed: {0}")]
+    Unchecked(ReadError),
+    #[error("nothing was sent, because the lookup of the booked trades' ids needs credentials")]
+    NeedsCredentials,
     /// The transaction may still execute. Submitting it again is safe.
     #[error("the result is unknown, and submitting again is safe: {0}")]
     Unknown(ReadError),
@@ -114,7 +123,7 @@ pub enum SettlementError {
 )]
 pub struct ClientClosed;
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, Clone, thiserror::Error)]
 #[error("no node gave a verified answer to {path}; {node}: {reason}")]
 pub struct ReadError {
     pub path: String,

@@ -3,10 +3,11 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use hinterland_types::Intent;
 use tokio::sync::Notify;
 
-use crate::SubmitError;
 use crate::delivery::{QueuedTrade, TradeStop};
+use crate::{ScreeningBacklog, SubmitError};
 
 /// Wakes the driver only when it has something to do.
 #[derive(Default)]
@@ -21,6 +22,7 @@ struct InboxState {
     trades: Vec<QueuedTrade>,
     stops: Vec<TradeStop>,
     wake_threshold: usize,
+    screening_backlog: ScreeningBacklog,
     /// Why the driver has stopped.
     stop_cause: Option<SubmitError>,
 }
@@ -32,8 +34,10 @@ impl Inbox {
         if let Some(cause) = &state.stop_cause {
             return Err(cause.clone());
         }
+        let is_withdrawal = queued.intent == Intent::Withdraw;
         state.trades.push(queued);
-        if state.trades.len() == state.wake_threshold {
+        // A withdrawal waits for no lookup of ids.
+        if state.trades.len() == state.wake_threshold || is_withdrawal {
             drop(state);
             self.notify.notify_one();
         }
@@ -72,6 +76,14 @@ impl Inbox {
         if state.trades.len() >= wake_threshold {
             self.notify.notify_one();
         }
+    }
+
+    pub fn set_screening_backlog(&self, backlog: ScreeningBacklog) {
+        self.lock_state().screening_backlog = backlog;
+    }
+
+    pub fn get_screening_backlog(&self) -> ScreeningBacklog {
+        self.lock_state().screening_backlog.clone()
     }
 
     fn lock_state(&self) -> MutexGuard<'_, InboxState> {

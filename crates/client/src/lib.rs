@@ -5,6 +5,7 @@
 
 mod administration;
 mod awaiting;
+mod bookings;
 mod client;
 mod closed_sessions;
 mod connector;

@@ -23,6 +23,10 @@ pub struct ClientOptions {
     /// How long a trade that got `quota_exceeded` waits for a retry while no retry succeeds. With
     /// zero, the refusal is reported at once.
     pub quota_timeout: Duration,
+    /// Sends trades and bookings without a lookup of their ids, which saves that round trip and works while
+    /// no archive answers. It is off because an old row then settles as a second trade
+    /// (`journal/clients/one-check-of-ids.md`). Turn it on if ids repeat on purpose, or are new by construction.
+    pub allow_id_reuse: bool,
 }
 
 impl Default for ClientOptions {
@@ -34,6 +38,7 @@ impl Default for ClientOptions {
             max_queued_bytes: 1 << 30,
             read_timeout: Duration::from_secs(10),
             quota_timeout: DispatcherOptions::default().quota_timeout,
+            allow_id_reuse: false,
         }
     }
 }

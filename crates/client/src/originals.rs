@@ -118,7 +118,7 @@ impl OriginalFetcher {
             return;
         }
         let settlements = Vec::from_iter(settled.iter().map(|(queued, answer)| {
-            (self.reader.select_party(&queued.trade), answer.result().location())
+            (self.reader.select_party(&queued.trade), get_result(answer).location())
         }));
         // A feed that is catching up may have resolved the submission with a block from before its call.
         let min_height = min_height.max(self.reader.refresh_height().await);
@@ -136,14 +136,30 @@ impl OriginalFetcher {
             drop(cache);
             tokio::time::sleep(RETRY_DELAY).await;
         };
-        self.deliver_resolutions(settled.into_iter().map(|(queued, mut answer)| {
+        let (mut resolutions, mut late_bookings) = (Vec::new(), Vec::new());
+        for (queued, mut answer) in settled {
             if let Resolution::Final(result) = &mut answer
                 && let Some(cancellation) = cache.cancellations.get(&result.location())
             {
                 result.set_cancellation(cancellation.clone());
+                if self.reader.may_hide_result(result.header(), result.trade()) {
+                    late_bookings.push((queued, result.clone()));
+                    continue;
+                }
             }
-            (queued, answer)
-        }));
+            resolutions.push((queued, answer));
+        }
+        drop(cache);
+        self.deliver_resolutions(resolutions);
+        for (queued, cancelled) in late_bookings {
+            match self.reader.find_standing_original(&cancelled).await {
+                Ok(original) => self.deliver_resolutions([(
+                    queued,
+                    Resolution::Final(original.unwrap_or(cancelled)),
+                )]),
+                Err(_) => _ = self.inbox.push_trade(queued),
+            }
+        }
     }
 
     fn deliver_resolutions(
@@ -156,4 +172,9 @@ impl OriginalFetcher {
         }
         delivery.send_updates(&self.inbox.queued_bytes);
     }
+}
+
+/// Requires an answer of the ledger.
+fn get_result(answer: &Resolution) -> &ResultHandle {
+    answer.result().expect("the submission has executed")
 }

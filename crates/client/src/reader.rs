@@ -37,11 +37,12 @@ pub use self::accounts::*;
 pub use self::books::*;
 pub use self::cancellations::*;
 pub use self::download::*;
-pub use self::earlier_results::ResultFinder;
+pub(crate) use self::earlier_results::LookupMode;
+use self::earlier_results::RecordNodes;
 pub use self::history::*;
 pub use self::house_feed::*;
 pub(crate) use self::query::{check_min_height, convert_answer};
-pub use self::screening::Objection;
+pub use self::screening::{Objection, Screener, ScreeningBacklog};
 pub(crate) use self::search::ResultSearch;
 pub use self::settlements::*;
 pub use self::sources::*;
@@ -92,6 +93,8 @@ struct ReaderState {
     credentials: Credentials,
     transport: Transport,
     read_timeout: Duration,
+    allow_id_reuse: bool,
+    record_nodes: RecordNodes,
     verified_height: AtomicU64,
     /// The timestamp of the highest verified header.
     latest_block_time_ms: AtomicU64,
@@ -146,6 +149,8 @@ impl ChainReader {
             trust,
             credentials,
             read_timeout: options.read_timeout,
+            allow_id_reuse: options.allow_id_reuse,
+            record_nodes: RecordNodes::new(&chain),
             verified_height: AtomicU64::new(0),
             latest_block_time_ms: AtomicU64::new(0),
             clock_lead_ms: AtomicU64::new(0),
@@ -219,6 +224,10 @@ impl ChainReader {
         self.0.read_timeout
     }
 
+    pub(crate) fn allows_id_reuse(&self) -> bool {
+        self.0.allow_id_reuse
+    }
+
     pub(crate) fn transport(&self) -> &Transport {
         &self.0.transport
     }
@@ -256,7 +265,7 @@ impl ChainReader {
         }
     }
 
-    fn get_token_expiry(&self) -> Timestamp {
+    pub(crate) fn get_token_expiry(&self) -> Timestamp {
         let clock_lead_ms = self.0.clock_lead_ms.load(Ordering::Relaxed);
         let system_time = Timestamp(Timestamp::now().0.saturating_sub(clock_lead_ms));
         // After an old block the estimate is behind, and so may the system clock be.

@@ -146,10 +146,11 @@ async fn connect_member(
     Member { chain, name, key }: &Member,
     options: &ClientOptions,
 ) -> Result<(ChainReader, Option<Client>), ConfigError> {
-    // The outbox limits the submissions, and keeps those that wait for quota.
+    // The outbox limits the submissions, and keeps those that wait for quota. It checks their ids itself.
     let options = ClientOptions {
         max_queued_bytes: usize::MAX,
         quota_timeout: Duration::MAX,
+        allow_id_reuse: true,
         ..options.clone()
     };
     match Client::connect(chain.clone(), *name, key.clone(), options.clone()).await {

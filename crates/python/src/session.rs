@@ -24,6 +24,7 @@ pub struct SessionConfig {
     endpoints: BTreeMap<NodeId, String>,
     tls_roots_pem: String,
     read_timeout_ms: u64,
+    allow_id_reuse: bool,
     verified_height: Height,
 }
 
@@ -46,6 +47,7 @@ impl Session {
             endpoints: config.endpoints.clone(),
             tls_roots_pem: Some(config.tls_roots_pem.clone().into()),
             read_timeout: Duration::from_millis(config.read_timeout_ms),
+            allow_id_reuse: config.allow_id_reuse,
             // The caller holds the trades anyway, and a call must queue all of them or none.
             max_queued_bytes: usize::MAX,
             ..ClientOptions::default()

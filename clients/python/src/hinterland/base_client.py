@@ -41,10 +41,12 @@ class BaseClient:
         tls_roots_file: str | os.PathLike[str] | None = None,
         read_timeout_s: float = 30,
         verified_height: int = 0,
+        allow_id_reuse: bool = False,
     ) -> None:
         """`endpoints` replaces the `api_url` of the named nodes. The TLS roots are the certificates of the PEM file
         `tls_roots_file`, or the CA certificates of `ssl_context`. A read raises `UnavailableError` after
-        `read_timeout_s`, and never returns state older than `verified_height`.
+        `read_timeout_s`, and never returns state older than `verified_height`. `allow_id_reuse` skips the lookup that
+        gives `conflict` to a trade whose identity has a result with an earlier delivery.
         """
         if tls_roots_file and ssl_context:
             raise InvalidValueError("ssl_context and tls_roots_file exclude each other")
@@ -53,7 +55,9 @@ class BaseClient:
         else:
             tls_roots_pem = export_tls_roots(ssl_context) if ssl_context else load_default_tls_roots()
         read_timeout_ms = convert_to_ms("read_timeout_s", read_timeout_s) or _SHORT_READ_TIMEOUT_MS
-        self._settings = ConnectionSettings(chain, signer, dict(endpoints or {}), tls_roots_pem, read_timeout_ms)
+        self._settings = ConnectionSettings(
+            chain, signer, dict(endpoints or {}), tls_roots_pem, read_timeout_ms, bool(allow_id_reuse)
+        )
         self._min_height = convert_height("verified_height", verified_height)
         # By process id. The methods of a dictionary are atomic, whereas a forked child could inherit a held lock.
         self._connections: dict[int, Connection] = {}
@@ -148,8 +152,8 @@ class BaseClient:
     def _find_earlier_results(self, trades: Iterable[Trade]) -> Call[dict[Trade, FinalResult]]:
         """Returns those of `trades` whose identity's latest result has an earlier delivery, each with that result.
 
-        Submit such a trade only to reuse its `trade_id` on purpose. A result is proven, and its absence is the word of
-        two nodes that keep the permanent record, or of one if no other answers.
+        `submit` makes the same lookup. A result is proven, and its absence is the word of two nodes that keep the
+        permanent record. With fewer than three archives, one suffices if no other answers.
         """
         trade_list = list_trades(trades)
 

@@ -24,6 +24,7 @@ class ConnectionSettings:
     endpoints: dict[str, str]
     tls_roots_pem: str
     read_timeout_ms: int
+    allow_id_reuse: bool
 
 
 class Connection:
@@ -41,6 +42,7 @@ class Connection:
             "endpoints": settings.endpoints,
             "tls_roots_pem": settings.tls_roots_pem,
             "read_timeout_ms": settings.read_timeout_ms,
+            "allow_id_reuse": settings.allow_id_reuse,
             "verified_height": verified_height,
         }
         self._known_epoch = chain.epoch

@@ -6,7 +6,7 @@ use hinterland_api_types::{
     IdentityGroup, LookupRequest, LookupResponse, MAX_LOOKUP_IDENTITIES, RecordedResult,
 };
 use hinterland_ledger::LedgerView;
-use hinterland_types::{BlockState, IndexEntry, Name, ResultLocation, TradeIdentity};
+use hinterland_types::{BlockState, IndexEntry, Name, QuarterHour, TradeIdentity};
 
 use super::SharedState;
 use crate::budget::Connection;
@@ -67,14 +67,30 @@ fn list_results(
     let is_confirmed = |index: usize| {
         view.find_pending(digests[index]).is_some_and(|pending| pending.submitter == subject)
     };
-    let create_result = |(index, entry): (usize, IndexEntry)| {
-        let ResultLocation { height, leaf_index } = entry.location;
-        RecordedResult { index, delivery_start: entry.delivery_start, height, leaf_index }
+    let create_result = |(index, entry): (usize, Option<IndexEntry>)| {
+        let delivery_start = entry.and_then(|entry| find_delivery_start(state, view, &entry));
+        let location = delivery_start.and(entry).map(|entry| entry.location);
+        let (height, leaf_index) = location.map(|l| (l.height(), l.leaf_index)).unzip();
+        RecordedResult { index, delivery_start, height, leaf_index }
     };
     // No node could prove the result, so the client's lookup would fail for ever.
     let blocks = state.blocks.get_store().get_block_map();
     let is_lost =
         |entry: &IndexEntry| blocks.get_state(entry.location.height()) == BlockState::Lost;
-    entries.retain(|&index, entry| !is_confirmed(index) && !is_lost(entry));
+    entries.retain(|&index, entry| !is_confirmed(index) && !entry.as_ref().is_some_and(is_lost));
     Ok(entries.into_iter().map(create_result).collect())
+}
+
+/// The trade index holds a booked trade under the delivery until which it is retained, so that one is read
+/// from its block. Returns `None` if the block is unreadable.
+fn find_delivery_start(
+    state: &ServerState,
+    view: &LedgerView,
+    entry: &IndexEntry,
+) -> Option<QuarterHour> {
+    if view.find_booking_height(entry.identity) != Some(entry.location.height()) {
+        return Some(entry.delivery_start);
+    }
+    let block = state.blocks.rebuild_block(entry.location.height()).ok()?;
+    Some(block.tree.get_result(entry.location.leaf_index)?.trade.delivery_start)
 }

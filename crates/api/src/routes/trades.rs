@@ -128,7 +128,11 @@ async fn find_recorded_status(
         Ok((entry, has_skipped_blocks))
     };
     match state.blocks.lookups.run_task(find_entry).await? {
-        (Some(entry), _) => Ok(TradeStatus::Final(entry.location)),
+        (Some(Some(entry)), _) => Ok(TradeStatus::Final(entry.location)),
+        (Some(None), _) => {
+            let message = format!("the archive cannot read its record of trade {identity}");
+            Err(ApiError::new(ErrorCode::StorageUnavailable, message))
+        }
         (None, false) => Ok(TradeStatus::Unknown),
         (None, true) => {
             let message = format!("the archive lacks blocks that may hold trade {identity}");

@@ -51,8 +51,8 @@ async fn list_heights(server: &TestServer, subject: &str, trade_ids: &[&str]) ->
         let response: ResultsResponse = server.post("/v1/results", subject, body).await.parse();
         let trade = &response.proven_results.results[0].trade;
         assert_eq!(trade.trade_id.as_str(), trade_ids[claim.index - 1]);
-        assert_eq!(trade.delivery_start, claim.delivery_start);
-        heights.push(claim.height.0);
+        assert_eq!(Some(trade.delivery_start), claim.delivery_start);
+        heights.push(claim.height.unwrap().0);
     }
     heights
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use hinterland_bench::{
     Event, Options, Pattern, Report, Signing, Workload, fetch_directory, parse_workload, run_bench,
 };
-use hinterland_client::Credentials;
+use hinterland_client::{ClientOptions, Credentials};
 use hinterland_devnet::Devnet;
 use hinterland_provisioning::key_files::{KeyFiles, read_member_secret_key};
 use hinterland_trade_import::TableOptions;
@@ -70,6 +70,9 @@ pub struct Args {
     /// How long results may take after the end of the schedule.
     #[arg(long, value_name = "N", default_value_t = 30)]
     drain_timeout_s: u32,
+    /// Looks up every trade_id before it is sent, as members' clients do by default.
+    #[arg(long)]
+    check_ids: bool,
     /// Leaves the trades of the first N seconds out of the overall latency and throughput.
     #[arg(long, value_name = "N", default_value_t = 0)]
     warm_up_s: u32,
@@ -163,7 +166,7 @@ pub fn run(args: Args) -> Result<()> {
         warm_up: Duration::from_secs(args.warm_up_s.into()),
         history_file: args.history,
         start_time: args.start_unix_ms.map(Timestamp),
-        client: client_options,
+        client: ClientOptions { allow_id_reuse: !args.check_ids, ..client_options },
     };
     // The file is created first, so that a wrong path does not cost a whole run.
     let report_file = create_report_file(args.report)?;

@@ -186,6 +186,7 @@ async fn withdraw_trade(
                 // Another process has replaced the terms since the lookup.
                 Resolution::Refused(result) if result.outcome() == Outcome::Mismatch => continue,
                 Resolution::Refused(result) => return Ok(explain_refusal(result.outcome())),
+                Resolution::Unauthorised => return Ok(explain_refusal(Outcome::Unauthorised)),
                 Resolution::Conflict(_) => {}
             }
         }

@@ -3,12 +3,14 @@
 use std::thread;
 use std::time::Duration;
 
+use hinterland_client::{ChainReader, Credentials};
 use hinterland_devnet::Signal;
-use hinterland_types::{QuarterHour, Timestamp};
+use hinterland_types::{QuarterHour, Timestamp, Trade};
 
 use crate::failed_fsync::compile_library;
 use crate::gateway::support::{Gateway, format_identity};
 use crate::harness::{Output, Workspace, wait_for_value};
+use crate::object_storage::server::ObjectServer;
 
 const HEADER: &str =
     "trade_id,buyer,seller,zone,delivery_start,duration_min,quantity_mwh,price_per_mwh\n";
@@ -53,6 +55,13 @@ impl OldChain {
 
     /// Restarts the nodes at the present time, and makes their trade indexes drop the old results.
     fn free_old_ids(&self) {
+        self.restart_at_present();
+        self.write_rows("bulk.csv", (0..FLUSH_TRADE_COUNT).map(|index| (index, 96)));
+        self.workspace
+            .run_command("submit --dir net --as exchange --receipt-file bulk bulk.csv", 0);
+    }
+
+    fn restart_at_present(&self) {
         let workspace = &self.workspace;
         let nodes =
             String::from_iter(workspace.list_running_nodes().iter().map(|n| format!(" {n}")));
@@ -62,8 +71,6 @@ impl OldChain {
         let get_height = || workspace.get_status("validator-0")?.find_readable_height();
         let hold_end = wait_for_value("the restart", get_height).0 + 25;
         wait_for_value("the end of the hold", || get_height().filter(|height| height.0 > hold_end));
-        self.write_rows("bulk.csv", (0..FLUSH_TRADE_COUNT).map(|index| (index, 96)));
-        workspace.run_command("submit --dir net --as exchange --receipt-file bulk bulk.csv", 0);
     }
 
     #[track_caller]
@@ -229,4 +236,115 @@ fn resubmission_finds_a_trade_that_was_booked_days_after_its_delivery() {
         chain.submit("utility-000 late.csv", 1).list_results(),
         ["settled", "outside_window"]
     );
+}
+
+#[test]
+fn booking_under_a_used_id_needs_the_option_and_hides_no_result() {
+    let chain = OldChain::start(2);
+    let workspace = &chain.workspace;
+    chain.write_rows("old.csv", [("same", -8), ("earlier", -7), ("twin", -8)]);
+    chain.write_rows("wrong.csv", [("w-0", -8), ("w-1", -8), ("w-2", -8)]);
+    let original = chain.run_in_past(&format!("{SUBMIT} exchange old.csv"), 0);
+    chain.run_in_past(&format!("{SUBMIT} exchange wrong.csv"), 0);
+    chain.restart_at_present();
+    let trade = "trade --dir net --as utility-000 --buyer utility-000 --seller utility-001";
+    let cancel_trade = |trade_id: &str, options: &str, expected_status| {
+        workspace.run_command(&format!("{trade} --receipt {trade_id}.json {trade_id}"), 0);
+        let arguments =
+            format!("transaction apply --dir net cancel-trade {trade_id}.json {options}");
+        workspace.run_command(&arguments, expected_status)
+    };
+
+    let balance = chain.read_buyer_balance();
+    let stderr = cancel_trade("w-0", "--replacement-id same", 1).stderr;
+    assert!(stderr.contains("has the result settled at height"), "{stderr}");
+    assert!(stderr.contains("--allow-id-reuse"), "{stderr}");
+    let start = QuarterHour(chain.now.0 - 8);
+    workspace.write_file(
+        "rows.csv",
+        &format!("{HEADER}same,utility-000,utility-001,zone-0,{start},15,2,50\n"),
+    );
+    workspace.apply_action("suspend utility-000");
+    let close_out = "close-out --dir net --as operator-0 --participant utility-000";
+    workspace.run_command(&format!("{close_out} --output close-out.json rows.csv"), 0);
+    for signer in ["operator-0", "operator-1", "utility-001"] {
+        workspace
+            .run_command(&format!("transaction sign --dir net --as {signer} close-out.json"), 0);
+    }
+    let submit = "transaction submit --genesis net/genesis.json --receipts out close-out.json";
+    assert!(workspace.run_command(submit, 2).stderr.contains("needs --as and --key"));
+    let arguments = format!("{submit} --as operator-0 --key net/keys/operator-0.secret.json");
+    assert!(workspace.run_command(&arguments, 1).stderr.contains("nothing was sent"));
+    workspace.apply_action("reinstate utility-000");
+    assert_eq!(chain.read_buyer_balance(), balance);
+
+    cancel_trade("w-0", "--replacement-id same --price-per-mwh 70 --allow-id-reuse", 0);
+    cancel_trade("w-1", "--replacement-id earlier --price-per-mwh 70 --allow-id-reuse", 0);
+    cancel_trade("w-2", "--replacement-id twin --allow-id-reuse", 0);
+    cancel_trade("twin", "", 0);
+    for signer in ["utility-000", "exchange"] {
+        let results = chain.submit(&format!("{signer} old.csv"), 0).stdout;
+        assert_eq!(results, original);
+    }
+    let day = &start.to_string()[..10];
+    let stdout = workspace.run_command(&format!("{trade} --day {day} twin"), 0).stdout;
+    assert!(stdout.contains(r#""status": "settled""#), "{stdout}");
+}
+
+#[test]
+fn reused_id_delays_no_other_trade_while_the_object_store_is_down() {
+    let (server, chain) = (ObjectServer::spawn(), OldChain::start(2));
+    let workspace = &chain.workspace;
+    chain.write_rows("corrected.csv", [("a", -8)]);
+    chain.run_in_past(&format!("{SUBMIT} exchange corrected.csv"), 0);
+    chain.restart_at_present();
+    // The server refuses a client whose clock is in the past.
+    let store = server.create_bucket("history");
+    for archive in ["archive-0", "archive-1"] {
+        workspace.set_object_store(archive, store.clone());
+        drop(workspace.restart_node(archive, &|_| workspace.empty_data_directory(archive)));
+    }
+    let gateway = Gateway::start(workspace, "exchange", "");
+    let post_rows = |trade_ids: &[&str]| {
+        chain.write_rows("rows.csv", trade_ids.iter().map(|trade_id| (trade_id, 96)));
+        let file = std::fs::read_to_string(workspace.resolve_path("rows.csv")).unwrap();
+        let headers = [("Content-Type", "text/csv")];
+        gateway.api.try_send("POST", "/v1/trades/bulk?wait=accepted", &headers, &file).unwrap();
+    };
+    post_rows(&["b"]);
+    gateway.api.wait_for_statuses(&["settled"]);
+
+    server.send_signal(Signal::SIGSTOP);
+    post_rows(&["a", "c"]);
+    post_rows(&["d"]);
+    gateway.api.wait_for_statuses(&["settled", "accepted", "settled", "settled"]);
+    chain.write_rows("mixed.csv", [("a", 96), ("e", 96)]);
+    let output = chain.submit("exchange --timeout-s 5 mixed.csv", 1);
+    assert_eq!(output.list_results(), ["unknown", "settled"]);
+    assert!(output.stderr.contains("1 trades were not sent"), "{output:?}");
+    server.send_signal(Signal::SIGCONT);
+    gateway.api.wait_for_statuses(&["settled", "conflict", "settled", "settled"]);
+}
+
+#[test]
+fn lookup_gives_the_delivery_of_a_retained_booking() {
+    let workspace = Workspace::with_devnet("");
+    workspace.submit_as_agent("old", &[("T", "50")], 0);
+    let (receipt, start) = (&workspace.list_files("old")[0], "2020-01-01T00:00:00Z");
+    workspace.apply_action(&format!(
+        "cancel-trade {receipt} --replacement-id K --delivery-start {start}"
+    ));
+    let name = "utility-000".parse().unwrap();
+    let devnet = workspace.open_devnet();
+    let credentials = Credentials::Key { name, key: devnet.read_member_key(name).unwrap() };
+    let reader =
+        ChainReader::new(devnet.chain().clone(), credentials, &Default::default()).unwrap();
+    let mut trade: Trade =
+        serde_json::from_value(workspace.read_json(receipt)["trade"].clone()).unwrap();
+    // The trade index holds the booking under a delivery after this one.
+    trade.delivery_start = QuarterHour(QuarterHour::containing(Timestamp::now()).0 - 1);
+    trade.trade_id = "K".parse().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let results = runtime.block_on(reader.find_earlier_results(&[&trade])).unwrap();
+    assert_eq!(results[0].as_ref().unwrap().trade().delivery_start.to_string(), start);
 }

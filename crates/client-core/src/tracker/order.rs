@@ -127,7 +127,8 @@ impl<R> Tracker<R> {
         }
         if self.latest_height == Height(0) {
             (self.unsigned, self.repetitions) = Default::default();
-            self.deferred = self.entries.keys().collect();
+            let screened = self.entries.iter().filter(|(_, entry)| !entry.is_unscreened);
+            self.deferred = screened.map(|(key, _)| key).collect();
             self.deferred.sort_by_key(|&key| self.entries[key].sequence);
         }
     }
@@ -201,7 +202,9 @@ impl<R> Tracker<R> {
     /// Queues a submission, or defers it while a batch with other terms or another intent could execute
     /// after its own.
     pub(super) fn enqueue_entry(&mut self, key: EntryKey) {
-        let Some(entry) = self.entries.get(key) else { return };
+        let Some(entry) = self.entries.get(key).filter(|entry| !entry.is_unscreened) else {
+            return;
+        };
         let Entry { intent, sequence, mut min_first_expiry, mut stopped_replacement, .. } = *entry;
         let mut must_wait =
             intent.is_correction() && (!self.has_second_block || self.is_synchronizing);

@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use hinterland_client_core::refusals::{CheckedRefusals, Refusal};
+use hinterland_client_core::submission::EntryKey;
 use hinterland_client_core::tracker::Tracker;
 use hinterland_types::{Name, Trade};
 use tokio::task::JoinSet;
 
-use crate::ChainReader;
 use crate::awaiting::{AwaitingFeed, list_open_trades};
 use crate::delivery::Recipient;
 use crate::inbox::Inbox;
 use crate::open_items::OwnOpenItems;
 use crate::originals::OriginalFetcher;
 use crate::refusals::check_refusals;
+use crate::{ChainReader, Screener};
 
 pub(super) struct TrackerReads {
     reader: ChainReader,
@@ -22,6 +23,7 @@ pub(super) struct TrackerReads {
     originals: Arc<OriginalFetcher>,
     /// The refusals that wait for the running check to end.
     refusals: Vec<Refusal>,
+    pub screener: Screener<EntryKey>,
     pub awaiting: AwaitingFeed,
     pub original_fetches: JoinSet<()>,
     pub refusal_check: JoinSet<CheckedRefusals>,
@@ -37,6 +39,7 @@ impl TrackerReads {
     ) -> Self {
         Self {
             originals: OriginalFetcher::new(reader.clone(), participant, inbox),
+            screener: Screener::new(reader.clone(), participant),
             awaiting: AwaitingFeed::new(reader.clone(), participant),
             reader,
             participant,
@@ -50,6 +53,7 @@ impl TrackerReads {
 
     pub fn spawn_required_reads(&mut self, tracker: &mut Tracker<Recipient>) {
         let reads = tracker.take_required_reads();
+        reads.unscreened.into_iter().for_each(|(key, trade)| self.screener.push_trade(key, trade));
         self.originals.spawn_fetches(reads.duplicates, &mut self.original_fetches);
         self.originals.spawn_searches(reads.searches, &mut self.original_fetches);
         if reads.needs_open_items {

@@ -15,11 +15,11 @@ use hinterland_types::{
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::OriginalFetcher;
+use super::{OriginalFetcher, get_result};
 use crate::delivery::{Delivery, Duplicate, QueuedTrade};
 use crate::failover::TIME_PER_BYTE;
 use crate::reader::ResultSearch;
-use crate::{MIN_ARCHIVE_COUNT, ReadError, Resolution, TradeLookup};
+use crate::{MIN_ARCHIVE_COUNT, ReadError, Resolution, ResultHandle, TradeLookup};
 
 /// The number of lookups after which their resolutions are delivered.
 const LOOKUPS_PER_TASK: usize = 50;
@@ -42,7 +42,8 @@ impl OriginalFetcher {
     ) {
         let (retained, others): (Vec<_>, Vec<_>) =
             submissions.into_iter().partition(|(queued, answer)| {
-                let refused_at = self.reader.chain().get_slot_start(answer.result().header().slot);
+                let refused_at =
+                    self.reader.chain().get_slot_start(get_result(answer).header().slot);
                 self.reader.is_retained_at(&queued.trade, refused_at)
             });
         self.resolve_located(retained, &HashMap::new(), tasks);
@@ -97,15 +98,16 @@ impl OriginalFetcher {
         for (QueuedTrade { trade, .. }, answer) in submissions {
             if can_look_up && undecided_ms.load(Ordering::Relaxed) < MAX_UNDECIDED_LOOKUP_MS {
                 let started_at = Instant::now();
-                match self.reader.find_archived_trade(trade, answer.result().height()).await {
+                match self.reader.find_archived_trade(trade, get_result(answer).height()).await {
                     Some(TradeLookup::Unknown) if accepts_absence => {
                         _ = locations.insert(trade.clone(), None)
                     }
-                    // A later trade with the identity has a later delivery.
                     Some(TradeLookup::Final(receipt))
                         if receipt.trade == *trade
                             || (accepts_absence
-                                && receipt.trade.delivery_start <= trade.delivery_start) =>
+                                && !self
+                                    .reader
+                                    .may_hide_result(receipt.finality_proof.header(), trade)) =>
                     {
                         let is_own = receipt.trade == *trade
                             && self.is_original(receipt.result, receipt.submitter);
@@ -135,12 +137,12 @@ impl OriginalFetcher {
     async fn search_blocks(self: Arc<Self>, submissions: Vec<(QueuedTrade, Resolution)>) {
         let chain = self.reader.chain();
         let windows = submissions.iter().map(|(queued, answer)| {
-            let header = answer.result().header();
+            let header = get_result(answer).header();
             compute_result_heights(&chain, &queued.trade, header.slot, header.height)
         });
         let window =
             windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
-        let answer_heights = submissions.iter().map(|(_, answer)| answer.result().height().0);
+        let answer_heights = submissions.iter().map(|(_, answer)| get_result(answer).height().0);
         let later_heights = window.end..answer_heights.fold(0, u64::max) + 1;
         let remaining = self.search_heights(submissions, window, later_heights.is_empty()).await;
         if !remaining.is_empty() {
@@ -157,7 +159,7 @@ impl OriginalFetcher {
         is_last_search: bool,
     ) -> Vec<(QueuedTrade, Resolution)> {
         let min_height = self.reader.get_verified_height();
-        let mut remaining = Vec::new();
+        let (mut remaining, mut hidden, first_height) = (Vec::new(), Vec::new(), heights.start);
         let queries = Vec::from_iter(submissions.iter().map(|s| create_query(&s.0.trade)));
         let search = ResultSearch::new(&self.reader, &queries, heights);
         let mut submissions = Vec::from_iter(submissions.into_iter().map(Some));
@@ -176,6 +178,12 @@ impl OriginalFetcher {
                     let _ = self.inbox.push_trade(queued);
                     continue;
                 }
+                if let Some(result) =
+                    result.clone().filter(|r| self.may_hide_original(r, &queued.trade))
+                {
+                    hidden.push((queued, answer, result));
+                    continue;
+                }
                 let original = result.filter(|result| {
                     *result.trade() == queued.trade
                         && self.is_original(result.outcome(), result.submitter())
@@ -192,8 +200,28 @@ impl OriginalFetcher {
                     .spawn(async move { fetcher.deliver_originals(resolutions, min_height).await });
             }
         }
+        for (queued, answer, later) in hidden {
+            let heights = first_height..later.height().0;
+            let Ok(original) = self.reader.search_terms(&queued.trade, heights).await else {
+                let _ = self.inbox.push_trade(queued);
+                continue;
+            };
+            match original.filter(|result| self.is_original(result.outcome(), result.submitter())) {
+                Some(original) => {
+                    self.deliver_originals(vec![(queued, Resolution::Final(original))], min_height)
+                        .await
+                }
+                None if is_last_search => self.deliver_resolutions([(queued, answer)]),
+                None => remaining.push((queued, answer)),
+            }
+        }
         while deliveries.join_next().await.is_some() {}
         remaining
+    }
+
+    /// Returns whether `result` has other terms, and may have been booked after a result of `trade`.
+    fn may_hide_original(&self, result: &ResultHandle, trade: &Trade) -> bool {
+        result.trade() != trade && self.reader.may_hide_result(result.header(), trade)
     }
 
     /// Cancels no page, because one can take long on a slow link.

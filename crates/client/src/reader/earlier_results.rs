@@ -1,167 +1,235 @@
 //! Finds the trades whose identity has had a final result with an earlier delivery.
 //!
 //! Only such a trade can settle as a second one under a reused `trade_id`. The ledger itself refuses
-//! or recognises every other trade whose identity has a result.
+//! or recognises every other confirmation whose identity has a result.
 
+mod conflicts;
+mod proofs;
 mod record_nodes;
 #[cfg(test)]
 mod tests;
+mod wait_budget;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hinterland_api_types::{
-    IdentityGroup, LookupRequest, LookupResponse, MAX_LEAF_INDEXES, MAX_LOOKUP_IDENTITIES,
-    RecordedResult, ResultsRequest,
+    IdentityGroup, LookupRequest, LookupResponse, MAX_LOOKUP_IDENTITIES, RecordedResult,
 };
-use hinterland_types::{Height, NodeId, ProofError, Trade};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use hinterland_types::{Height, NodeId, QuarterHour, Role, Trade};
+use tokio::time::{Instant, sleep};
 
-use self::record_nodes::{GRACE_PERIOD, RecordNodes};
+use self::proofs::ProvenIndexes;
+use self::record_nodes::ANSWER_COUNT;
+pub(super) use self::record_nodes::RecordNodes;
 use super::{ChainReader, check_min_height, convert_answer};
-use crate::failover::Answer;
+use crate::failover::HEDGE_DELAY;
 use crate::transport::{NodeError, Payload};
 use crate::{ReadError, ResultHandle};
 
 const PATH: &str = "/v1/results/lookup";
 /// Requests start with this many trades, and double while each takes less than `TARGET_DURATION`.
-const MIN_REQUEST_TRADES: usize = 100;
+pub(super) const MIN_REQUEST_TRADES: usize = 100;
 const TARGET_DURATION: Duration = Duration::from_millis(500);
 /// Keeps a request below the nodes' limit on a body.
 const MAX_REQUEST_BYTES: usize = 900_000;
 const MAX_GROUP_BYTES: usize = 128;
-const PROOF_RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// The latest proven result of each trade of a request, by its index.
-type ProvenIndexes = BTreeMap<usize, ResultHandle>;
-
-/// Looks trades up in parts, and remembers between them which nodes fail and how fast the link is.
-pub struct ResultFinder<'a> {
-    pub(super) reader: &'a ChainReader,
-    nodes: RecordNodes<'a>,
-    max_count: usize,
+/// Which results a lookup reports.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LookupMode {
+    /// None, so that no trade waits for the proof of another. One that may have a result is undecided.
+    Absences,
+    EarlierResults,
+    /// Those with any delivery, because no gate limits a booking.
+    AllResults,
 }
 
-impl ResultFinder<'_> {
-    /// Returns whether it has stopped waiting for a node, for which a new finder would wait again.
-    pub fn has_silent_node(&self) -> bool {
-        self.nodes.has_silent_node()
+impl LookupMode {
+    fn selects_delivery(self, delivery_start: QuarterHour, trade: &Trade) -> bool {
+        self == Self::AllResults || delivery_start < trade.delivery_start
     }
+}
 
-    pub(super) fn get_refusal_signal(&self) -> Arc<Notify> {
-        self.nodes.refusal.clone()
-    }
+/// What one lookup has shown about a trade.
+#[derive(Debug, Clone)]
+pub(super) enum Finding {
+    Absent,
+    /// `is_latest` states that two archives give this result as the latest.
+    Found {
+        result: ResultHandle,
+        is_latest: bool,
+    },
+    Undecided,
+}
 
-    /// See [`ChainReader::find_earlier_results`].
-    pub async fn find_earlier_results(
-        &mut self,
-        trades: &[&Trade],
-    ) -> Result<Vec<Option<ResultHandle>>, ReadError> {
-        let mut results = vec![None; trades.len()];
-        let mut groups = HashMap::<_, Vec<usize>>::default();
-        for (index, trade) in trades.iter().enumerate() {
-            groups.entry((&trade.buyer, &trade.seller)).or_default().push(index);
-        }
-        let indexes = Vec::from_iter(groups.into_values().flatten());
-        let grouped_trades = Vec::from_iter(indexes.iter().map(|&index| trades[index]));
-        let mut offset = 0;
-        while offset < trades.len() {
-            let started_at = Instant::now();
-            let (request, count) = create_request(&grouped_trades[offset..], self.max_count);
-            let part = &grouped_trades[offset..offset + count];
-            let answer = self.reader.look_up_part(&mut self.nodes, &request, part).await;
-            for (index, result) in convert_answer(PATH, answer)? {
-                let is_earlier = result.trade().delivery_start < part[index].delivery_start;
-                results[indexes[offset + index]] = is_earlier.then_some(result);
-            }
-            offset += count;
-            let is_fast = started_at.elapsed() < TARGET_DURATION;
-            let max_count = if is_fast { self.max_count.max(2 * count) } else { count / 2 };
-            self.max_count = max_count.clamp(MIN_REQUEST_TRADES, MAX_LOOKUP_IDENTITIES);
-        }
-        Ok(results)
-    }
+pub(super) struct PartFindings {
+    pub findings: Vec<Finding>,
+    /// The claims because of which a trade may have a result.
+    pub claims: Vec<(NodeId, RecordedResult)>,
+    /// Why a trade is undecided, if a node has failed.
+    pub failure: Option<ReadError>,
 }
 
 impl ChainReader {
-    pub fn create_result_finder(&self) -> ResultFinder<'_> {
-        ResultFinder { reader: self, nodes: RecordNodes::new(self), max_count: MIN_REQUEST_TRADES }
-    }
-
     /// Returns, for each of `trades`, the latest final result of its identity if that has an earlier
     /// delivery. Submit such a trade only to reuse its `trade_id` on purpose. It is `None` too while
-    /// this member's own confirmation of the identity is pending.
+    /// this member's own confirmation of the identity is pending, and if the trade itself has a result.
     ///
-    /// A result is proven, and its absence is the word of two nodes that keep the permanent record, or
-    /// of one if no other answers. Fails if none makes progress within `read_timeout`.
+    /// A result is proven, and its absence is the word of two nodes that keep the permanent record. With fewer
+    /// than three archives, one suffices if no other answers. Fails after `read_timeout` without progress.
     pub async fn find_earlier_results(
         &self,
         trades: &[&Trade],
     ) -> Result<Vec<Option<ResultHandle>>, ReadError> {
-        self.create_result_finder().find_earlier_results(trades).await
+        self.find_recorded_results(trades, LookupMode::EarlierResults).await
     }
 
-    /// Repeats `request` until the claims of at least one node are proven, and for a grace period while
-    /// another node has not proven its own.
-    async fn look_up_part(
+    /// Repeats the lookups until each of `trades` is decided.
+    pub(crate) async fn find_recorded_results(
         &self,
-        nodes: &mut RecordNodes<'_>,
-        request: &LookupRequest,
         trades: &[&Trade],
-    ) -> Answer<ProvenIndexes> {
-        let json = bytes::Bytes::from(serde_json::to_vec(request).expect("the request is JSON"));
+        mode: LookupMode,
+    ) -> Result<Vec<Option<ResultHandle>>, ReadError> {
+        let mut results = vec![None; trades.len()];
+        let mut queue = VecDeque::from_iter(0..trades.len());
+        let (mut max_count, mut progressed_at) = (MIN_REQUEST_TRADES, Instant::now());
+        while !queue.is_empty() {
+            let (started_at, queued_count) = (Instant::now(), queue.len());
+            let count = count_part_trades(queue.iter().map(|&index| trades[index]), max_count);
+            let indexes = Vec::from_iter(queue.drain(..count));
+            let part = Vec::from_iter(indexes.iter().map(|&index| trades[index]));
+            let PartFindings { findings, failure, .. } =
+                self.look_up_part(&part, &[], mode).await?;
+            max_count = adapt_max_count(max_count, count, started_at.elapsed());
+            for (index, finding) in indexes.into_iter().zip(findings) {
+                match finding {
+                    Finding::Absent => {}
+                    Finding::Found { result, .. } => results[index] = Some(result),
+                    Finding::Undecided => queue.push_back(index),
+                }
+            }
+            if queue.len() < queued_count {
+                progressed_at = Instant::now();
+            } else if progressed_at.elapsed() >= self.read_timeout() {
+                return Err(failure.expect("with proofs, only a failure leaves a trade undecided"));
+            } else {
+                sleep(HEDGE_DELAY).await;
+            }
+        }
+        Ok(results)
+    }
+
+    /// Looks up `trades`, which fit in one request. Fails if too few nodes answer within `read_timeout`.
+    /// `known_claims` are of an earlier lookup, and count if their node is too slow for this one.
+    pub(super) async fn look_up_part(
+        &self,
+        trades: &[&Trade],
+        known_claims: &[(NodeId, RecordedResult)],
+        mode: LookupMode,
+    ) -> Result<PartFindings, ReadError> {
+        let answers = self.collect_claims(trades).await?;
+        let mut failure = None;
+        let mut record_failure = |node, error: NodeError| {
+            failure =
+                convert_answer::<()>(PATH, (node, Err(NodeError::Unconfirmed(error.into())))).err();
+        };
+        let mut denial_counts = vec![answers.len(); trades.len()];
+        let mut is_suspected = vec![false; trades.len()];
+        let mut selected_claims = Vec::new();
+        let mut all_claims = BTreeMap::<NodeId, Vec<RecordedResult>>::new();
+        for &(node, claim) in known_claims {
+            if answers.iter().all(|answer| answer.0 != node) {
+                is_suspected[claim.index] = true;
+                selected_claims.push((node, claim));
+                all_claims.entry(node).or_default().push(claim);
+            }
+        }
+        for (node, claims) in &answers {
+            all_claims.insert(*node, claims.clone());
+            for &claim @ RecordedResult { index, delivery_start, .. } in claims {
+                let is_selected =
+                    delivery_start.map(|start| mode.selects_delivery(start, trades[index]));
+                if is_selected == Some(true) {
+                    is_suspected[index] = true;
+                    selected_claims.push((*node, claim));
+                }
+                denial_counts[index] -= usize::from(is_selected != Some(false));
+            }
+            if claims.iter().any(|claim| claim.delivery_start.is_none()) {
+                let error = NodeError::from_transport("it cannot read a part of its record");
+                self.0.record_nodes.record_failure(*node, &error);
+                record_failure(*node, error);
+            }
+        }
+        let has_denials = |index: usize| denial_counts[index] >= self.count_required_answers();
         let mut proven = ProvenIndexes::new();
-        let mut deadline = Instant::now() + self.read_timeout();
-        let (mut verified_node, mut unproven_nodes) = (None, BTreeSet::new());
-        let mut grace_deadline = None;
-        loop {
-            let min_height = self.refresh_height().await;
-            let query = |node| self.fetch_claims(node, json.clone(), trades.len(), min_height);
-            let answers = nodes.collect_answers(deadline, query).await;
-            let is_earlier =
-                |claim: &&RecordedResult| claim.delivery_start < trades[claim.index].delivery_start;
-            let claims = answers.iter().flat_map(|(_, claims)| claims);
-            let suspected = BTreeSet::from_iter(claims.filter(is_earlier).map(|claim| claim.index));
-            let proven_count = proven.len();
+        for (node, claims) in all_claims.iter().filter(|_| mode != LookupMode::Absences) {
             // A node may show an old result of a reused identity, so another's later one is proven too.
-            for (node, mut claims) in answers {
-                claims.retain(|claim| suspected.contains(&claim.index));
-                match self.prove_claims(node, claims, trades, &mut proven).await {
-                    Ok(()) => {
-                        verified_node = Some(node);
-                        unproven_nodes.remove(&node);
-                    }
-                    Err(error) => {
-                        nodes.record_failure(node, error);
-                        unproven_nodes.insert(node);
-                    }
-                }
+            let claims = Vec::from_iter(claims.iter().filter(|c| is_suspected[c.index]).copied());
+            let is_disputed = claims.iter().any(|claim| has_denials(claim.index));
+            if let Err(error) =
+                self.prove_claims(*node, &claims, is_disputed, trades, &mut proven).await
+            {
+                record_failure(*node, error);
             }
-            if let Some(node) = verified_node {
-                let grace_deadline = *grace_deadline.get_or_insert(Instant::now() + GRACE_PERIOD);
-                if Instant::now() >= grace_deadline {
-                    nodes.overdue_provers.extend(&unproven_nodes);
-                }
-                if unproven_nodes.is_subset(&nodes.overdue_provers) {
-                    return (node, Ok(proven));
-                }
-                sleep(PROOF_RETRY_DELAY).await;
-                continue;
+        }
+        let select_finding = |index: usize| match proven.remove(&index) {
+            Some(result) if mode.selects_delivery(result.trade().delivery_start, trades[index]) => {
+                let has_claim = |(node, claims): &&(NodeId, Vec<RecordedResult>)| {
+                    let claim = claims.binary_search_by_key(&index, |claim| claim.index);
+                    node.role == Role::Archive
+                        && claim.is_ok_and(|i| claims[i].get_location() == Some(result.location()))
+                };
+                let is_latest = answers.iter().filter(has_claim).count() == ANSWER_COUNT;
+                Finding::Found { result, is_latest }
             }
-            if proven.len() > proven_count {
-                deadline = Instant::now() + self.read_timeout();
-            } else if Instant::now() >= deadline {
-                return nodes.take_failure();
+            Some(_) => Finding::Absent,
+            None if mode == LookupMode::Absences && is_suspected[index] => Finding::Undecided,
+            None if has_denials(index) => Finding::Absent,
+            None => Finding::Undecided,
+        };
+        let mut part = PartFindings {
+            findings: (0..trades.len()).map(select_finding).collect(),
+            claims: selected_claims,
+            failure,
+        };
+        if mode == LookupMode::EarlierResults {
+            self.confirm_conflicts(trades, &mut part).await;
+        }
+        Ok(part)
+    }
+
+    /// Returns the claims of the nodes that answer, each ordered by its index in `trades`.
+    async fn collect_claims(
+        &self,
+        trades: &[&Trade],
+    ) -> Result<Vec<(NodeId, Vec<RecordedResult>)>, ReadError> {
+        let (request, indexes) = create_request(trades);
+        let json = bytes::Bytes::from(serde_json::to_vec(&request).expect("the request is JSON"));
+        let deadline = Instant::now() + self.read_timeout();
+        let mut answers = loop {
+            let min_height = self.refresh_height().await;
+            let query =
+                |node| self.clone().fetch_claims(node, json.clone(), trades.len(), min_height);
+            // The synchronization may have taken all the time.
+            let answer =
+                self.collect_answers(deadline.max(Instant::now() + HEDGE_DELAY), query).await;
+            if answer.1.is_ok() || Instant::now() >= deadline {
+                break convert_answer(PATH, answer)?;
             }
             self.discover_epochs().await;
+        };
+        for (_, claims) in &mut answers {
+            claims.iter_mut().for_each(|claim| claim.index = indexes[claim.index]);
+            claims.sort_by_key(|claim| claim.index);
         }
+        Ok(answers)
     }
 
     async fn fetch_claims(
-        &self,
+        self,
         node: NodeId,
         json: bytes::Bytes,
         trade_count: usize,
@@ -176,60 +244,44 @@ impl ChainReader {
         {
             return Err(NodeError::from_malformed("index does not increase within the request"));
         }
-        Ok(results)
-    }
-
-    /// Adds those of `claims` to `proven` that are later than what it holds.
-    async fn prove_claims(
-        &self,
-        node: NodeId,
-        mut claims: Vec<RecordedResult>,
-        trades: &[&Trade],
-        proven: &mut ProvenIndexes,
-    ) -> Result<(), NodeError> {
-        claims.retain(|claim| proven.get(&claim.index).is_none_or(|r| r.height() < claim.height));
-        claims.sort_by_key(|claim| (claim.height, claim.leaf_index));
-        let blocks = claims.chunk_by(|a, b| a.height == b.height);
-        for claims in blocks.flat_map(|claims| claims.chunks(MAX_LEAF_INDEXES)) {
-            let mut leaf_indexes = Vec::from_iter(claims.iter().map(|claim| claim.leaf_index));
-            leaf_indexes.dedup();
-            let request = ResultsRequest { height: claims[0].height, leaf_indexes };
-            let fetch = timeout(self.read_timeout(), self.fetch_node_results(node, &request));
-            let results = Arc::new(fetch.await.unwrap_or(Err(NodeError::Timeout))?);
-            for claim in claims {
-                let index = request.leaf_indexes.partition_point(|&leaf| leaf < claim.leaf_index);
-                let result = ResultHandle::new(results.clone(), index);
-                let (actual, expected) =
-                    (result.trade().to_identity(), trades[claim.index].to_identity());
-                ProofError::check_field("the identity", &actual, &expected)?;
-                ProofError::check_field(
-                    "the finality of result",
-                    result.outcome().is_final(),
-                    true,
-                )?;
-                proven.insert(claim.index, result);
-            }
+        if results.iter().any(|c| c.delivery_start.is_some() != c.get_location().is_some()) {
+            return Err(NodeError::from_malformed("only some fields of a result are null"));
         }
-        Ok(())
+        Ok(results)
     }
 }
 
-/// Returns the request for the first of `trades`, which are grouped by their parties, and their number.
-fn create_request(trades: &[&Trade], max_count: usize) -> (LookupRequest, usize) {
-    let mut groups: Vec<IdentityGroup> = Vec::new();
-    let (mut count, mut byte_count) = (0, 0);
-    for &&Trade { buyer, seller, ref trade_id, .. } in trades.iter().take(max_count) {
-        if byte_count > MAX_REQUEST_BYTES {
-            break;
-        }
-        if groups.last().is_none_or(|group| (group.buyer, group.seller) != (buyer, seller)) {
-            groups.push(IdentityGroup { buyer, seller, trade_ids: Vec::new() });
-            byte_count += MAX_GROUP_BYTES;
-        }
-        groups.last_mut().expect("the group exists").trade_ids.push(trade_id.clone());
+/// Returns the number of leading `trades` that fit in one request, which is at most `max_count`.
+pub(super) fn count_part_trades<'a>(
+    trades: impl Iterator<Item = &'a Trade>,
+    max_count: usize,
+) -> usize {
+    let (mut parties, mut byte_count) = (HashSet::default(), 0);
+    let fits_request = |trade: &&Trade| {
         // JSON escapes at most every byte, and adds two quotation marks and a comma.
-        byte_count += 2 * trade_id.as_str().len() + 3;
-        count += 1;
+        byte_count += 2 * trade.trade_id.as_str().len() + 3;
+        parties.insert((trade.buyer, trade.seller));
+        byte_count + parties.len() * MAX_GROUP_BYTES <= MAX_REQUEST_BYTES
+    };
+    trades.take(max_count).take_while(fits_request).count()
+}
+
+/// Returns the `max_count` of the next request, after one with `count` trades has taken `duration`.
+pub(super) fn adapt_max_count(max_count: usize, count: usize, duration: Duration) -> usize {
+    let max_count = if duration < TARGET_DURATION { max_count.max(2 * count) } else { count / 2 };
+    max_count.clamp(MIN_REQUEST_TRADES, MAX_LOOKUP_IDENTITIES)
+}
+
+/// Also returns the index in `trades` of each id of the request, which groups them by their parties.
+fn create_request(trades: &[&Trade]) -> (LookupRequest, Vec<usize>) {
+    let mut groups = HashMap::<_, Vec<usize>>::default();
+    for (index, trade) in trades.iter().enumerate() {
+        groups.entry((trade.buyer, trade.seller)).or_default().push(index);
     }
-    (LookupRequest { groups }, count)
+    let create_group = |(&(buyer, seller), indexes): (_, &Vec<usize>)| {
+        let trade_ids = indexes.iter().map(|&index| trades[index].trade_id.clone()).collect();
+        IdentityGroup { buyer, seller, trade_ids }
+    };
+    let request = LookupRequest { groups: groups.iter().map(create_group).collect() };
+    (request, groups.values().flatten().copied().collect())
 }

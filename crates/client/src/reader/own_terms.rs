@@ -1,10 +1,12 @@
 //! Tells whether terms that the member has corrected can be sent without confirming anything new.
 
-use hinterland_types::{Name, Trade};
+use std::ops::Range;
+
+use hinterland_types::{BlockHeader, Name, Outcome, Trade};
 
 use super::{ChainReader, ResultSearch, TradeLookup};
-use crate::ReadError;
 use crate::originals::{compute_result_heights, create_query};
+use crate::{ReadError, ResultHandle};
 
 impl ChainReader {
     /// Waits until the feed of this reader's client shows a batch that another process has signed with
@@ -33,7 +35,7 @@ impl ChainReader {
                 if latest.trade == *trade {
                     return Ok(true);
                 }
-                latest.trade.delivery_start > trade.delivery_start
+                self.may_hide_result(latest.finality_proof.header(), trade)
             }
             TradeLookup::Pending => true,
             TradeLookup::Unknown => false,
@@ -47,9 +49,47 @@ impl ChainReader {
             chain.get_slot_at(now),
             self.get_verified_height(),
         );
+        Ok(self.search_terms(trade, heights).await?.is_some())
+    }
+
+    /// Returns whether `trade` may have a result below another of its identity in the block of `header`. Any
+    /// delivery can follow a result that is no longer retained, because no gate limits a booking.
+    pub(crate) fn may_hide_result(&self, header: &BlockHeader, trade: &Trade) -> bool {
+        !self.is_retained_at(trade, self.chain().get_slot_start(header.slot))
+    }
+
+    /// Returns the members' own settlement of the terms of `cancelled`, if that is a booking which has repeated
+    /// them, and if theirs stands.
+    pub(crate) async fn find_standing_original(
+        &self,
+        cancelled: &ResultHandle,
+    ) -> Result<Option<ResultHandle>, ReadError> {
+        let (header, trade) = (cancelled.header(), cancelled.trade());
+        let heights = compute_result_heights(&self.chain(), trade, header.slot, header.height);
+        let heights = heights.start..heights.end.min(header.height.0);
+        match self.search_terms(trade, heights).await? {
+            Some(original) if original.outcome() == Outcome::Settled => {
+                let cancellation = self.find_cancellation(&original.create_receipt()).await?;
+                Ok(cancellation.is_none().then_some(original))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns the latest result at `heights` that has the terms of `trade`.
+    pub(crate) async fn search_terms(
+        &self,
+        trade: &Trade,
+        mut heights: Range<u64>,
+    ) -> Result<Option<ResultHandle>, ReadError> {
         let queries = [create_query(trade)];
-        let search = ResultSearch::new(self, &queries, heights);
-        search.run_to_completion().await?;
-        Ok(search.list_results().pop().flatten().is_some_and(|result| result.trade() == trade))
+        loop {
+            let search = ResultSearch::new(self, &queries, heights.clone());
+            search.run_to_completion().await?;
+            match search.list_results().pop().flatten() {
+                Some(result) if result.trade() != trade => heights.end = result.height().0,
+                result => return Ok(result),
+            }
+        }
     }
 }

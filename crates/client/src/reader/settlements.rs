@@ -78,6 +78,7 @@ impl ChainReader {
 
     /// Returns the receipt of the latest trade with `identity` that settled with a `delivery_start`
     /// in `deliveries`. `None` proves that there is no such trade up to the returned height.
+    /// Of two with the same terms, it prefers one that is not cancelled.
     /// `party` is the buyer or the seller, and needs its own or an auditor's credentials.
     pub async fn find_settled_trade(
         &self,
@@ -92,11 +93,19 @@ impl ChainReader {
         let query = SettlementQuery { participant: party, deliveries, height: None, identity };
         let trades = self.read_settled_trades(&query, Cursor::new(Vec::new()), |_| {}).await?;
         let height = trades.header().height;
-        let receipt = match trades.last().transpose()? {
-            Some((height, trade)) => Some(self.fetch_settlement_receipt(height, &trade).await?),
-            None => None,
-        };
-        Ok(Verified { height, value: receipt })
+        let mut trades = trades.collect::<Result<Vec<_>, _>>()?;
+        let mut latest = None;
+        while let Some((settled_height, trade)) = trades.pop() {
+            let receipt = self.fetch_settlement_receipt(settled_height, &trade).await?;
+            // The operators may have booked the same terms again, and then cancelled their booking.
+            trades.retain(|(_, other)| *other == trade);
+            let is_only = latest.is_none() && trades.is_empty();
+            if is_only || self.find_cancellation(&receipt).await?.is_none() {
+                return Ok(Verified { height, value: Some(receipt) });
+            }
+            latest.get_or_insert(receipt);
+        }
+        Ok(Verified { height, value: latest })
     }
 
     async fn get_heads(&self, participant: Name) -> Result<(BlockHeader, HeadsProof), ReadError> {

@@ -321,7 +321,7 @@ impl ChainReader {
     }
 
     /// Returns the answer of one node, with a verified receipt, or `None` for an unknown trade.
-    async fn fetch_trade(
+    pub(super) async fn fetch_trade(
         &self,
         node: NodeId,
         identity: &TradeIdentity,

@@ -128,8 +128,8 @@ async fn an_agent_that_is_revoked_after_a_duplicate_resolves_every_resubmission(
     cluster.resume_chain_with(Batch::from_transaction(signed, Slot(slot.0 + 600)).unwrap());
 
     let [revoked, authorised] = &wait_for(resubmissions).await[..] else { unreachable!() };
-    assert!(matches!(revoked, Ok(Resolution::Refused(r)) if r.outcome() == Outcome::Unauthorised));
-    let expected = originals[1].result().create_receipt();
+    assert!(matches!(revoked, Ok(resolution) if resolution.outcome() == Outcome::Unauthorised));
+    let expected = originals[1].result().unwrap().create_receipt();
     assert!(matches!(authorised, Ok(Resolution::Final(r)) if r.create_receipt() == expected));
 }
 
@@ -172,6 +172,13 @@ async fn the_check_of_ids_learns_of_a_revocation_from_the_refusal_of_its_lookup(
     apply_action(&cluster, cluster.create_client("utility-000").reader(), revocation).await;
     let trades =
         [Trade { seller: participant, ..cluster.create_trade("a") }, cluster.create_trade("b")];
-    let objections = reader.screen_trades(agent, &trades.each_ref()).await.unwrap();
+    let mut screener = Screener::new(reader, agent);
+    trades.into_iter().enumerate().for_each(|(index, trade)| screener.push_trade(index, trade));
+    let mut objections = [None, None];
+    while screener.get_backlog().trade_count > 0 {
+        for (index, objection) in wait_for(screener.wait_for_verdicts()).await {
+            objections[index] = objection;
+        }
+    }
     assert!(matches!(objections[..], [Some(Objection::Unauthorised), None]), "{objections:?}");
 }

@@ -14,8 +14,11 @@ use tokio::time::{sleep, timeout};
 use crate::harness::{Cluster, get_producer, resolve_trade, wait_for};
 
 async fn assert_settles(cluster: &Cluster, client: &Client, trade_id: &str) {
-    let receipt =
-        resolve_trade(client, cluster.create_trade(trade_id)).await.result().create_receipt();
+    let receipt = resolve_trade(client, cluster.create_trade(trade_id))
+        .await
+        .result()
+        .unwrap()
+        .create_receipt();
     receipt.verify(&cluster.fixture.chain).unwrap();
     assert_eq!((receipt.result, receipt.trade), (Outcome::Settled, cluster.create_trade(trade_id)));
 }

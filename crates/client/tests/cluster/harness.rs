@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use hinterland_api::{Api, ApiConfig, NodeHandle, SubmissionFuture};
+use hinterland_api::{Api, ApiConfig, IdentityRecorder, NodeHandle, SubmissionFuture};
 use hinterland_api_types::BlockTiming;
 use hinterland_client::{Client, ClientOptions, Resolution};
 use hinterland_ledger::{BlockTemplate, Ledger, MemoryIndex};
@@ -84,6 +84,7 @@ impl NodeHandle for MockNode {
 struct Server {
     node: Arc<MockNode>,
     api: Api,
+    recorder: IdentityRecorder,
     /// It stays bound while the server is stopped, so that no other test gets its port.
     listener: TcpListener,
     task: Mutex<Option<JoinHandle<()>>>,
@@ -153,7 +154,8 @@ impl Cluster {
             listener.set_nonblocking(true).unwrap();
             let api = Api::new(EpochRegistry::new(chain.clone()), node.clone(), config).unwrap();
             api.restore(store.create_reader(), ledger.get_view());
-            servers.insert(name, Server { node, api, listener, task: Mutex::default() });
+            let recorder = api.create_recorder(&directory.path().join(name.to_string()));
+            servers.insert(name, Server { node, api, recorder, listener, task: Mutex::default() });
         }
         let replica =
             Mutex::new(Replica { ledger, store, skipped_time: Duration::ZERO, is_stalled: false });
@@ -302,7 +304,7 @@ impl Cluster {
             finalized_unix_us: sealed_unix_us + 1500,
             ..Default::default()
         };
-        for (&node, Server { api, .. }) in &self.servers {
+        for (&node, Server { api, recorder, .. }) in &self.servers {
             self.lock_behaviour(node).certified_height = parent.height.next();
             if !self.lock_behaviour(node).is_stale {
                 api.publish_block(
@@ -312,6 +314,8 @@ impl Cluster {
                     (node == producer.into()).then_some(timing),
                 );
                 self.lock_behaviour(node).height = parent.height.next();
+                // Until time is skipped, the trade index answers every lookup of ids.
+                while !skipped_time.is_zero() && recorder.run_step().unwrap() {}
             }
         }
     }

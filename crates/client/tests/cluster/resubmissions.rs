@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hinterland_client::{Client, ClientOptions, TradeLookup};
+use hinterland_client::{Client, ClientOptions, Resolution, TradeLookup};
 use hinterland_types::testing::FixtureConfig;
 use hinterland_types::*;
 use serde_json::{Value, json};
@@ -144,7 +144,7 @@ async fn a_result_beyond_its_retention_is_returned_even_if_its_identity_is_reuse
             ["a", "b", "c"].map(|id| Trade { delivery_start, ..cluster.create_trade(id) });
         let client = cluster.create_client("exchange");
         let get_receipt = async |trade: &Trade| {
-            resolve_trade(&client, trade.clone()).await.result().create_receipt()
+            resolve_trade(&client, trade.clone()).await.result().unwrap().create_receipt()
         };
         let originals = [get_receipt(&settled).await, get_receipt(&reused).await];
         cluster.resume_chain(CHAIN_AGE);
@@ -212,7 +212,9 @@ async fn absence_that_cannot_be_confirmed_delays_no_result_of_the_same_search() 
 #[tokio::test]
 async fn late_resubmission_gets_its_result_while_a_later_trade_with_its_identity_is_pending() {
     let (cluster, delivery_start) = start_old_chain(1);
-    let (settled, buyer) = settle_old_trade(&cluster, delivery_start).await;
+    let (settled, _) = settle_old_trade(&cluster, delivery_start).await;
+    let options = ClientOptions { allow_id_reuse: true, ..cluster.options.clone() };
+    let buyer = cluster.create_client_with("utility-000", options);
     assert!(wait_for(buyer.submit(cluster.create_trade("a")).unwrap().wait_until_pending()).await);
     let resolution = resolve_trade(&cluster.create_client("exchange"), settled).await;
     assert_eq!(resolution.outcome(), Outcome::Settled);
@@ -228,7 +230,8 @@ async fn search_downloads_its_results_from_one_node_over_a_slow_link() {
     join_all(trades.iter().map(|trade| resolve_trade(&agent, trade.clone()))).await;
     cluster.resume_chain(CHAIN_AGE);
     resolve_trade(&agent, cluster.create_trade("later")).await;
-    let mut options = cluster.options.clone();
+    // Without lookups of ids, one block answers all trades, which then share one search.
+    let mut options = ClientOptions { allow_id_reuse: true, ..cluster.options.clone() };
     let (sender, searched_nodes) = std::sync::mpsc::channel();
     for (&node, url) in &mut options.endpoints {
         let sender = sender.clone();
@@ -460,7 +463,7 @@ async fn late_resubmission_finds_a_trade_that_was_booked_days_after_its_delivery
     let trade = Trade { delivery_start, ..cluster.create_trade("a") };
     let client = cluster.create_client("exchange");
     let resolution = resolve_trade(&client, trade.clone()).await;
-    let Receipt { height, leaf_index, .. } = resolution.result().create_receipt();
+    let Receipt { height, leaf_index, .. } = resolution.result().unwrap().create_receipt();
     let delivery_start = QuarterHour(delivery_start.0 - 2 * 96);
     let [booked, absent] =
         ["b", "c"].map(|id| Trade { delivery_start, ..cluster.create_trade(id) });
@@ -470,7 +473,7 @@ async fn late_resubmission_finds_a_trade_that_was_booked_days_after_its_delivery
         restore_epoch: Epoch(0),
         replacement: Some(booked.clone().into()),
     };
-    let slot = resolution.result().header().slot;
+    let slot = resolution.result().unwrap().header().slot;
     let signed = cluster.fixture.sign_transaction(action, slot);
     cluster.resume_chain_with(Batch::from_transaction(signed, Slot(slot.0 + 600)).unwrap());
     let booking_height = cluster.get_height();
@@ -480,7 +483,7 @@ async fn late_resubmission_finds_a_trade_that_was_booked_days_after_its_delivery
     let client = cluster.create_client("utility-000");
     let resolution = resolve_trade(&client, booked).await;
     assert_eq!(
-        (resolution.outcome(), resolution.result().height()),
+        (resolution.outcome(), resolution.result().unwrap().height()),
         (Outcome::Settled, booking_height)
     );
     assert_eq!(resolve_trade(&client, absent).await.outcome(), Outcome::OutsideWindow);
@@ -526,4 +529,16 @@ async fn lookup_of_terms_that_would_be_retained_needs_no_archive() {
     for (trade, expected) in [(settled, true), (unknown, false)] {
         assert_eq!(client.reader().has_terms(trade.buyer, &trade).await.unwrap(), expected);
     }
+}
+
+#[tokio::test]
+async fn old_id_settles_a_second_trade_only_with_allow_id_reuse() {
+    let (cluster, delivery_start) = start_old_chain(2);
+    let (settled, _) = settle_old_trade(&cluster, delivery_start).await;
+    let trade = cluster.create_trade("a");
+    let resolution = resolve_trade(&cluster.create_client("exchange"), trade.clone()).await;
+    assert!(matches!(resolution, Resolution::Conflict(result) if *result.trade() == settled));
+    let options = ClientOptions { allow_id_reuse: true, ..cluster.options.clone() };
+    let resolution = resolve_trade(&cluster.create_client_with("exchange", options), trade).await;
+    assert_eq!(resolution.outcome(), Outcome::Settled);
 }

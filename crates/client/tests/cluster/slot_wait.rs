@@ -51,7 +51,7 @@ async fn measure_slot_wait() {
     while waits_ms.len() < 2 * trade_count as usize {
         for (submitted_ms, resolution) in wait_for(updates.recv()).await.unwrap().resolutions {
             assert_eq!(resolution.outcome(), Outcome::Settled);
-            let slot = resolution.result().create_receipt().finality_proof.header().slot;
+            let slot = resolution.result().unwrap().create_receipt().finality_proof.header().slot;
             waits_ms.push(chain.get_slot_start(slot).0.saturating_sub(submitted_ms));
         }
     }

@@ -23,10 +23,10 @@ async fn both_parties_get_a_receipt_that_verifies() {
     assert!(wait_for(submission.wait_until_pending()).await);
     assert_eq!(reader.find_trade(&identity).await.unwrap(), TradeLookup::Pending);
 
-    let receipt = resolve_trade(&seller, trade.clone()).await.result().create_receipt();
+    let receipt = resolve_trade(&seller, trade.clone()).await.result().unwrap().create_receipt();
     receipt.verify(&cluster.fixture.chain).unwrap();
     assert_eq!((receipt.result, &receipt.trade), (Outcome::Settled, &trade));
-    assert_eq!(wait_for(submission).await.unwrap().result().block_id(), receipt.block_id);
+    assert_eq!(wait_for(submission).await.unwrap().result().unwrap().block_id(), receipt.block_id);
     assert_eq!(reader.get_block(receipt.height).await.unwrap().compute_id(), receipt.block_id);
     assert_eq!(reader.get_positions(trade.buyer).await.unwrap().value.len(), 1);
     assert!(reader.get_status().await.unwrap().finalized_height >= receipt.height);
@@ -48,7 +48,7 @@ async fn resubmissions_from_a_new_client_get_the_original_results() {
         let mut results = Vec::new();
         while results.len() < 300 {
             for (tag, resolution) in wait_for(updates.recv()).await.unwrap().resolutions {
-                let receipt = resolution.result().create_receipt();
+                let receipt = resolution.result().unwrap().create_receipt();
                 assert_eq!(
                     (receipt.result, receipt.trade.trade_id.as_str()),
                     (Outcome::Settled, &*tag.to_string())
@@ -98,7 +98,7 @@ async fn an_auditor_reads_any_account_and_another_participant_does_not() {
     let cluster = Cluster::start();
     let client = cluster.create_client("exchange");
     let trade = cluster.create_trade("a");
-    let height = resolve_trade(&client, trade.clone()).await.result().height();
+    let height = resolve_trade(&client, trade.clone()).await.result().unwrap().height();
     let chain = &cluster.fixture.chain;
     let name = parse_name("auditor");
     let key = cluster.fixture.member_keys[&name].clone();

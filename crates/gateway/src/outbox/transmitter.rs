@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use hinterland_api_types::ErrorCode;
-use hinterland_client::{BulkSubmitter, ChainReader, Client, ReadErrorKind, SubmitError, Updates};
+use hinterland_client::{
+    BulkSubmitter, ChainReader, Client, ReadErrorKind, Screener, SubmitError, Updates,
+};
 use hinterland_types::{Name, Slot, Trade};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -15,9 +17,6 @@ use super::submission::{Status, SubmissionId};
 use super::worker::Command;
 
 pub const MAX_CONCURRENT_LOOKUPS: usize = 8;
-const MAX_SCREENED_COUNT: usize = 10_000;
-/// Bounds the requests that the gateway sends to the nodes with the permanent record.
-const MIN_SCREENING_INTERVAL: Duration = Duration::from_millis(4);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The pause after a list of the open items grows with its length, which bounds the load of a long one.
 const MIN_LISTING_PAUSE: Duration = Duration::from_secs(1);
@@ -117,30 +116,19 @@ async fn screen_dispatches(
     mut receiver: mpsc::UnboundedReceiver<Vec<Dispatch>>,
     reporter: Reporter,
 ) {
-    let mut finder = reader.create_result_finder();
-    while let Some(mut dispatches) = receiver.recv().await {
-        // A finder also remembers which nodes it no longer gives time for a proof, which must not last.
-        if !finder.has_silent_node() {
-            finder = reader.create_result_finder();
-        }
-        let next_start = tokio::time::Instant::now() + MIN_SCREENING_INTERVAL;
-        while dispatches.len() < MAX_SCREENED_COUNT
-            && let Ok(more) = receiver.try_recv()
-        {
-            dispatches.extend(more);
-        }
-        let trades = Vec::from_iter(dispatches.iter().map(|dispatch| &dispatch.trade));
-        let objections = loop {
-            match finder.screen_trades(signer, &trades).await {
-                Ok(objections) => break objections,
-                Err(error) => tracing::warn!("trades wait for the check of reused ids: {error}"),
+    let mut screener = Screener::new(reader, signer);
+    loop {
+        tokio::select! {
+            dispatches = receiver.recv() => {
+                let Some(dispatches) = dispatches else { return };
+                dispatches.into_iter().for_each(|d| screener.push_trade(d.id, d.trade));
             }
-            sleep(RETRY_DELAY).await;
-        };
-        reporter.report_answers(dispatches.iter().zip(objections).map(|(dispatch, objection)| {
-            (dispatch.id, Answer::Screened(objection.map(|objection| objection.outcome().into())))
-        }));
-        tokio::time::sleep_until(next_start).await;
+            verdicts = screener.wait_for_verdicts() => if !verdicts.is_empty() {
+                reporter.report_answers(verdicts.into_iter().map(|(id, objection)| {
+                    (id, Answer::Screened(objection.map(|objection| objection.outcome().into())))
+                }));
+            }
+        }
     }
 }
 

@@ -53,6 +53,13 @@ fn get_booking_key(identity: IdentityDigest) -> u128 {
     Hash::of_value("hinterland/booked-identity", &identity).truncate()
 }
 
+impl crate::LedgerView {
+    /// Returns the height at which the operators have booked a trade with `identity`.
+    pub fn find_booking_height(&self, identity: IdentityDigest) -> Option<Height> {
+        Some(self.state.records.find_entry(get_booking_key(identity))?.location.height())
+    }
+}
+
 impl Transition<'_> {
     pub(super) fn cancel_trade(
         &mut self,

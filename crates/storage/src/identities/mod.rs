@@ -8,7 +8,7 @@ mod format;
 mod partition;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -19,7 +19,7 @@ use hinterland_types::{BlockRef, Height, IdentityDigest, IndexEntry};
 use parking_lot::{Mutex, RwLock};
 
 use self::format::{IdentityHash, Partition};
-use self::partition::{BucketSpan, OpenPartition, load_buckets, load_entries};
+use self::partition::{BucketSpan, LoadedSpan, OpenPartition, load_buckets, load_entries};
 use self::writer::RecordWriter;
 use crate::ObjectHistory;
 use crate::error::{IoContext, Result, StorageError};
@@ -90,11 +90,18 @@ impl IdentityRecord {
         }
     }
 
-    fn search_partitions(
+    /// Returns the indexes of the `identities` that may have an entry. With complete filters it reads no object.
+    pub fn list_candidates(&self, identities: &[IdentityDigest]) -> Result<BTreeSet<usize>> {
+        let partitions = self.partitions.read().clone();
+        Ok(self.search_filters(&partitions, identities)?.1.into_iter().collect())
+    }
+
+    /// Returns the buckets that may hold one of `identities`, and the index of that identity for each.
+    fn search_filters<'a>(
         &self,
-        partitions: &[Arc<OpenPartition>],
+        partitions: &'a [Arc<OpenPartition>],
         identities: &[IdentityDigest],
-    ) -> Result<Vec<(usize, IndexEntry)>> {
+    ) -> Result<(Vec<LoadedSpan<'a>>, Vec<usize>)> {
         let hashes = Vec::from_iter(identities.iter().map(|&i| IdentityHash::new(self.salt, i)));
         let (mut candidates, mut indexes) = (Vec::new(), Vec::new());
         for partition in partitions.iter().filter(|partition| partition.description.entry_count > 0)
@@ -107,6 +114,15 @@ impl IdentityRecord {
                 }
             }
         }
+        Ok((candidates, indexes))
+    }
+
+    fn search_partitions(
+        &self,
+        partitions: &[Arc<OpenPartition>],
+        identities: &[IdentityDigest],
+    ) -> Result<Vec<(usize, IndexEntry)>> {
+        let (candidates, indexes) = self.search_filters(partitions, identities)?;
         if !candidates.is_empty() {
             self.client.check_availability()?;
         }

@@ -24,7 +24,6 @@ use self::statuses::report_statuses;
 use super::UsageError;
 use crate::diagnosis::report_stalls;
 use crate::identity::{ConnectionArgs, DIRECTORY_TIMEOUT, Identity, IdentityArgs};
-use crate::reused_ids::find_refused_trades;
 use crate::terminal::{intercept_termination, print_json_lines, wait_until_interrupted};
 
 /// Confirms the trades in a CSV file, waits for their results and saves the receipts.
@@ -160,17 +159,13 @@ async fn submit_file(
     is_interrupted: &AtomicBool,
 ) -> Result<()> {
     // Rows wait for quota as long as the command waits for results.
-    let options =
-        ClientOptions { quota_timeout: Duration::MAX, ..args.connection.create_options(&chain)? };
+    let options = ClientOptions {
+        quota_timeout: Duration::MAX,
+        allow_id_reuse: args.allow_id_reuse,
+        ..args.connection.create_options(&chain)?
+    };
     let preparation = async {
         let client = Client::connect(chain, name, key, options).await?;
-        let refusals = match args.allow_id_reuse {
-            true => Vec::new(),
-            false => find_refused_trades(client.reader(), name, trades).await?,
-        };
-        for (index, outcome) in refusals {
-            sender.statuses[index].outcome = Some(outcome);
-        }
         let member = (client.reader(), name);
         mark_corrected_rows(args, member, trades, sender).await?;
         anyhow::Ok(client)

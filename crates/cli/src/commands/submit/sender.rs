@@ -14,6 +14,7 @@ use super::Args;
 use super::mismatch_report::MismatchReporter;
 use super::receipts::ReceiptOutput;
 use super::statuses::TradeStatus;
+use crate::reused_ids::{MAX_EXPLAINED_ROWS, print_earlier_result, print_screening_backlog};
 use crate::terminal::{create_progress_bar, wait_until_interrupted};
 
 /// Bounds the client's memory (`journal/clients/large-files.md`).
@@ -30,6 +31,8 @@ pub struct FileSender<'a> {
     pub output: ReceiptOutput<'a>,
     /// The first error in saving a receipt.
     pub write_error: Option<anyhow::Error>,
+    /// The conflicts whose earlier result has been printed.
+    explained_count: usize,
     unanswered_count: usize,
     /// The trades that no block has executed. A resubmission then still waits for its original result.
     unexecuted_count: usize,
@@ -51,6 +54,7 @@ impl<'a> FileSender<'a> {
             withdrawals: BTreeMap::new(),
             output,
             write_error: None,
+            explained_count: 0,
             unanswered_count: 0,
             unexecuted_count: 0,
         }
@@ -135,6 +139,7 @@ impl<'a> FileSender<'a> {
             }
         }
         reporter.report_unsettled(&mut self.statuses).await;
+        print_screening_backlog(client.get_screening_backlog(), trade_count as usize, unsent_count);
     }
 
     /// Returns whether `updates` have anything new.
@@ -158,6 +163,14 @@ impl<'a> FileSender<'a> {
             // A refusal or a conflict gets no receipt.
             if let Resolution::Final(result) = resolution {
                 final_results.push((*tag as usize, result));
+            }
+            if let Resolution::Conflict(result) = resolution
+                && self.explained_count < MAX_EXPLAINED_ROWS
+                && result.trade().delivery_start
+                    < self.trades.get_trade(*tag as usize).delivery_start
+            {
+                self.explained_count += 1;
+                print_earlier_result(result);
             }
         }
         let executed_count = batches.iter().map(|batch| batch.confirmation_count as usize).sum();

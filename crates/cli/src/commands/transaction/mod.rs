@@ -1,4 +1,5 @@
 mod action;
+mod bookings;
 mod cancellation;
 mod clearing;
 mod node_change;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use hinterland_client::{ChainReader, ClientOptions, Credentials};
+use hinterland_client::{ClientOptions, Credentials};
 use hinterland_devnet::Devnet;
 use hinterland_provisioning::files::{
     SECRET_MODE, create_json, create_private_directory, lock_parent, read_json, replace_json,
@@ -19,6 +20,7 @@ use hinterland_types::{
 };
 
 use self::action::ActionArgs;
+use self::bookings::{BookingOptions, ReaderArgs, explain_failure};
 pub use self::clearing::describe_payments;
 use super::UsageError;
 use super::status::fetch_latest_epoch;
@@ -75,6 +77,10 @@ enum Command {
         chain: ChainArgs,
         #[command(flatten)]
         connection: ConnectionArgs,
+        #[command(flatten)]
+        reader: ReaderArgs,
+        #[command(flatten)]
+        bookings: BookingOptions,
         /// The directory that gets one JSON receipt per transaction
         #[arg(long, value_name = "OUTPUT_DIRECTORY")]
         receipts: PathBuf,
@@ -88,6 +94,8 @@ enum Command {
         dir: PathBuf,
         #[command(flatten)]
         payments: PaymentOptions,
+        #[command(flatten)]
+        bookings: BookingOptions,
         #[command(subcommand)]
         action: ActionArgs,
     },
@@ -124,16 +132,21 @@ pub fn run(args: Args) -> Result<()> {
                 sign(path).with_context(|| format!("cannot sign {}", path.display()))
             })
         }
-        Command::Submit { chain, connection, receipts, files } => {
-            let chain = chain.load()?;
+        Command::Submit { chain, connection, reader, bookings, receipts, files } => {
+            let (devnet_directory, chain) = (chain.dir.clone(), chain.load()?);
             let transactions = merge_files(&files)?;
+            let credentials = match bookings.needs_lookup(&transactions) {
+                true => reader.list_credentials(devnet_directory.as_deref())?,
+                false => Vec::new(),
+            };
             create_private_directory(&receipts)?;
-            let options = connection.create_options(&chain)?;
-            submit_transactions(chain, &options, &transactions, Some(&receipts))
+            let options = bookings.apply_to(connection.create_options(&chain)?);
+            submit_transactions(chain, credentials, &options, &transactions, Some(&receipts))
         }
-        Command::Apply { dir, payments, action } => {
+        Command::Apply { dir, payments, bookings, action } => {
             let devnet = Devnet::open(&dir)?;
-            apply_on_devnet(&devnet, payments.apply_to(action.into_action(devnet.chain())?))
+            let action = payments.apply_to(action.into_action(devnet.chain())?);
+            apply_with_options(&devnet, action, bookings)
         }
     }
 }
@@ -245,21 +258,35 @@ fn merge_files(paths: &[PathBuf]) -> Result<Vec<SignedTransaction>> {
 }
 
 pub fn apply_on_devnet(devnet: &Devnet, action: AdminAction) -> Result<()> {
+    apply_with_options(devnet, action, BookingOptions::default())
+}
+
+fn apply_with_options(
+    devnet: &Devnet,
+    action: AdminAction,
+    bookings: BookingOptions,
+) -> Result<()> {
     let chain = devnet.chain();
     let mut signed = create_transaction(chain, action, None)?;
     devnet.sign_transaction(&mut signed)?;
-    let options = ConnectionArgs::default().create_options(devnet.chain())?;
-    submit_transactions(Arc::clone(chain), &options, &[signed], None)
+    let options = bookings.apply_to(ConnectionArgs::default().create_options(devnet.chain())?);
+    let transactions = [signed];
+    let credentials = match bookings.needs_lookup(&transactions) {
+        true => bookings::list_operator_credentials(devnet)?,
+        false => Vec::new(),
+    };
+    submit_transactions(Arc::clone(chain), credentials, &options, &transactions, None)
 }
 
 #[tokio::main(flavor = "current_thread")]
 async fn submit_transactions(
     chain: Arc<Chain>,
+    credentials: Vec<Credentials>,
     options: &ClientOptions,
     transactions: &[SignedTransaction],
     output_directory: Option<&Path>,
 ) -> Result<()> {
-    let reader = ChainReader::new(chain, Credentials::Anonymous, options)?;
+    let reader = bookings::connect_reader(chain, credentials, options).await?;
     let mut refused_row_count = 0;
     for signed in transactions {
         let transaction_id = signed.transaction.compute_id();
@@ -273,7 +300,7 @@ async fn submit_transactions(
             node_change::warn_about_archives(&reader.chain(), change);
             node_change::warn_about_replacement(&reader, change).await;
         }
-        let receipt = reader.submit_transaction(signed).await;
+        let receipt = reader.submit_transaction(signed).await.map_err(explain_failure);
         let receipt = receipt.with_context(|| format!("transaction {transaction_id}"))?;
         if let Some(directory) = output_directory {
             let path = directory.join(format!("{transaction_id}.json"));

@@ -70,7 +70,7 @@ impl Workspace {
         wait_for_value("an answer", || self.send_read(node, &path)).0
     }
 
-    fn empty_data_directory(&self, node: &str) {
+    pub fn empty_data_directory(&self, node: &str) {
         let directory = self.get_node(node).data_directory;
         fs::remove_dir_all(&directory).unwrap();
         fs::create_dir(&directory).unwrap();

@@ -167,7 +167,10 @@ fn withdrawal_that_stops_a_replacement_withdraws_the_pending_terms() {
         harness.sent.retain(|sent| sent.batch.intent() == Intent::Withdraw);
         (64..70).for_each(|slot| harness.execute_sent_batches(slot, &[]));
         assert_eq!(harness.list_outcomes(), Vec::from_iter(tags.map(|tag| (tag, Withdrawn))));
-        assert_eq!(harness.resolutions[&2].result().trade(), &harness.create_trade("x", 60));
+        assert_eq!(
+            harness.resolutions[&2].result().unwrap().trade(),
+            &harness.create_trade("x", 60)
+        );
     }
 }
 
@@ -254,4 +257,28 @@ fn confirmation_joins_no_batch_that_ranks_before_its_call() {
     harness.run_until(10_500);
     let intents = BTreeSet::from_iter(harness.sent.iter().map(|sent| sent.batch.intent()));
     assert_eq!(intents.len(), 2, "{intents:?}");
+}
+
+#[test]
+fn a_trade_is_signed_only_after_the_check_of_its_id_and_keeps_its_order() {
+    let mut harness = Harness::new();
+    harness.dispatcher.tracker.needs_screening = |_| true;
+    harness.submit_trade(harness.create_trade("a", 100), 0);
+    harness.submit_with_intent(harness.create_trade("a", 200), Intent::Replace, 1);
+    let unscreened = harness.dispatcher.tracker.take_required_reads().unscreened;
+    harness.dispatcher.tracker.accept_id(unscreened[1].0);
+    harness.submit_trades(0..0);
+    harness.execute_sent_batches(2, &[]);
+    harness.execute_sent_batches(3, &[]);
+    assert_eq!(harness.list_sent(), []);
+    harness.dispatcher.tracker.accept_id(unscreened[0].0);
+    harness.submit_trades(0..0);
+    harness.execute_sent_batches(4, &[]);
+    assert_eq!(harness.pending_tags, [0]);
+    harness.execute_sent_batches(5, &[]);
+    assert_eq!(harness.pending_tags, [0, 1]);
+
+    // The correction of a pending trade does not depend on the nodes with the permanent record.
+    harness.submit_with_intent(harness.create_trade("a", 300), Intent::Replace, 2);
+    assert_eq!(harness.dispatcher.tracker.take_required_reads().unscreened, []);
 }

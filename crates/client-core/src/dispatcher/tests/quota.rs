@@ -77,9 +77,9 @@ fn a_refusal_that_has_waited_holds_no_other_result_and_has_a_valid_receipt() {
         harness.dispatcher.tracker.stop_quota_retries(&mut updates);
         assert_eq!(updates.resolutions.len() as u64, trade_count - 1);
         for (tag, resolution) in updates.resolutions {
-            let (source, index) = resolution.result().get_source();
+            let (source, index) = resolution.result().unwrap().get_source();
             assert_eq!(source.results().len(), 1);
-            let receipt = resolution.result().create_receipt();
+            let receipt = resolution.result().unwrap().create_receipt();
             receipt.verify(&harness.fixture.chain).unwrap();
             assert_eq!(
                 (&receipt.trade, receipt.result),

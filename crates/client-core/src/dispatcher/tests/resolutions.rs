@@ -50,7 +50,7 @@ fn a_correction_waits_for_the_earlier_terms_and_supersedes_them() {
     harness.execute_sent_batches(3, &[]);
     harness.execute_sent_batches(4, &[harness.sign_as_seller(corrected)]);
     assert_eq!(harness.list_outcomes(), [(0, Conflict), (1, Settled)]);
-    assert_eq!(harness.resolutions[&0].result().trade().price_per_mwh, Price(200));
+    assert_eq!(harness.resolutions[&0].result().unwrap().trade().price_per_mwh, Price(200));
 }
 
 #[test]

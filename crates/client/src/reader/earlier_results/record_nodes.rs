@@ -1,147 +1,249 @@
 //! Selects the nodes that keep the permanent record, and sends one request to two of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hinterland_api_types::ErrorCode;
-use hinterland_types::MIN_ARCHIVE_COUNT;
-use hinterland_types::{NodeId, Role};
-use tokio::sync::Notify;
-use tokio::task::JoinSet;
+use hinterland_types::{Chain, MIN_ARCHIVE_COUNT, NodeId, Role};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::wait_budget::WaitBudgets;
 use crate::ChainReader;
 use crate::failover::Answer;
 use crate::transport::NodeError;
 
 /// With two answers, one faulty node cannot hide a result.
-const ANSWER_COUNT: usize = 2;
-/// After this time without an answer, a further node is asked.
+pub const ANSWER_COUNT: usize = 2;
+/// After this time without an answer, further nodes are asked.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// The least time for which the first answer waits for the second.
+/// An answer is prompt if it takes at most this long, or twice as long as the first one.
+pub const PROMPT_DURATION: Duration = Duration::from_millis(250);
+/// The time that a node with a budget gets for its answer.
 pub const GRACE_PERIOD: Duration = Duration::from_secs(3);
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Likewise, if it answers its status. Only a lookup that has a result reads the object store, so an
+/// honest node is slowest when its answer matters.
+pub const RESPONSIVE_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
-pub struct RecordNodes<'a> {
-    reader: &'a ChainReader,
+/// What a reader remembers between lookups.
+pub struct RecordNodes {
+    budgets: WaitBudgets,
+    /// Separate, because a node that has been slow must still get the time to prove a result.
+    pub proof_budgets: WaitBudgets,
     first_index: usize,
-    /// These are asked last.
-    failed_nodes: BTreeSet<NodeId>,
-    /// These have let a grace period pass, and get no other until they answer a probe.
-    silent_nodes: BTreeSet<NodeId>,
-    probes: JoinSet<NodeId>,
-    /// These have not proven a claim within a grace period, and get no other.
-    pub overdue_provers: BTreeSet<NodeId>,
-    last_failure: Option<(NodeId, NodeError)>,
-    /// Notified when a node answers `forbidden`, as after the revocation of an agent.
-    pub refusal: Arc<Notify>,
+    /// Changes when a node answers `forbidden`, as after the revocation of an agent.
+    pub refusals: watch::Sender<()>,
 }
 
-impl<'a> RecordNodes<'a> {
-    pub fn new(reader: &'a ChainReader) -> Self {
-        let (failed_nodes, silent_nodes, overdue_provers) = Default::default();
-        let first_index = rand::random::<u16>().into();
+impl RecordNodes {
+    pub fn new(chain: &Chain) -> Self {
         Self {
-            reader,
-            first_index,
-            failed_nodes,
-            silent_nodes,
-            probes: JoinSet::new(),
-            overdue_provers,
-            last_failure: None,
-            refusal: Arc::default(),
+            budgets: WaitBudgets::new(chain.trust_file()),
+            proof_budgets: WaitBudgets::new(None),
+            first_index: rand::random::<u16>().into(),
+            refusals: watch::Sender::new(()),
         }
     }
 
-    /// Asks each node at most once, and returns up to two answers.
-    pub async fn collect_answers<T, F: Future<Output = Result<T, NodeError>>>(
-        &mut self,
-        mut deadline: Instant,
-        query: impl Fn(NodeId) -> F,
-    ) -> Vec<(NodeId, T)> {
-        while let Some(Ok(node)) = self.probes.try_join_next() {
-            self.silent_nodes.remove(&node);
+    pub fn record_failure(&self, node: NodeId, error: &NodeError) {
+        tracing::debug!(%node, %error, "a lookup of identities failed");
+        if matches!(error, NodeError::Refused(response) if response.code == ErrorCode::Forbidden) {
+            self.refusals.send_replace(());
         }
+        self.budgets.update_state(node, |state| state.is_late = true);
+    }
+}
+
+struct OpenRequest {
+    sent_at: Instant,
+    has_status: Arc<AtomicBool>,
+}
+
+impl ChainReader {
+    /// Returns how many nodes must deny a result. With a third archive, two answers remain while one fails.
+    /// One producer suffices, as it does for the chain.
+    pub(super) fn count_required_answers(&self) -> usize {
+        if self.chain().count_nodes(Role::Archive) > ANSWER_COUNT { ANSWER_COUNT } else { 1 }
+    }
+
+    /// Returns two answers, or the required number once no other node may delay the lookup any longer.
+    /// An overdue request continues in the background, and shows when its node is prompt again.
+    pub(super) async fn collect_answers<T: Send + 'static, F>(
+        &self,
+        deadline: Instant,
+        query: impl Fn(NodeId) -> F,
+    ) -> Answer<Vec<(NodeId, T)>>
+    where
+        F: Future<Output = Result<T, NodeError>> + Send + 'static,
+    {
+        let (budgets, required_count) =
+            (&self.0.record_nodes.budgets, self.count_required_answers());
         let started_at = Instant::now();
-        let mut unasked = self.list_nodes().into_iter();
-        let (mut requests, mut running) = (FuturesUnordered::new(), BTreeSet::new());
+        let mut unasked = VecDeque::from(self.list_record_nodes());
+        let first_node = unasked.front().copied().unwrap_or(NodeId::new(Role::Archive, 0));
+        let (mut failure, mut failed_nodes) = ((first_node, NodeError::Timeout), Vec::new());
+        let (mut requests, mut running) = (FuturesUnordered::new(), BTreeMap::new());
         let mut answers = Vec::new();
-        let mut start_count = ANSWER_COUNT;
-        while answers.len() < ANSWER_COUNT && Instant::now() < deadline {
-            for node in unasked.by_ref().take(start_count) {
-                let request = query(node);
-                requests.push(async move { (node, request.await) });
-                running.insert(node);
+        let mut prompt_duration = PROMPT_DURATION;
+        // When the required answers were complete.
+        let mut sufficient_at: Option<Instant> = None;
+        let (mut start_count, mut is_hedge) = (ANSWER_COUNT, false);
+        while answers.len() < ANSWER_COUNT {
+            for _ in 0..start_count {
+                let is_needed = sufficient_at.is_none()
+                    && (is_hedge || running.len() + answers.len() < required_count);
+                let is_eligible =
+                    |node: &mut NodeId| is_needed || !budgets.get_state(*node).has_overdue_request;
+                let Some(node) = unasked.pop_front_if(is_eligible) else { break };
+                let has_status = Arc::<AtomicBool>::default();
+                requests.push(self.clone().run_request(node, query(node), has_status.clone()));
+                running.insert(node, OpenRequest { sent_at: Instant::now(), has_status });
             }
-            if !answers.is_empty() && unasked.len() == 0 && running.is_subset(&self.silent_nodes) {
-                break;
-            }
-            start_count = 1;
-            let hedge_at = deadline.min(Instant::now() + HEDGE_DELAY.max(started_at.elapsed()));
-            let Ok(next) = timeout_at(hedge_at, requests.next()).await else { continue };
-            let Some((node, result)) = next else { break };
-            running.remove(&node);
+            let now = Instant::now();
+            let end = match sufficient_at {
+                None => Some(deadline),
+                Some(_) => (running.iter())
+                    .map(|(&node, request)| {
+                        self.get_request_deadline(node, request, prompt_duration)
+                    })
+                    .max(),
+            };
+            let Some(end) = end.filter(|&end| now < end) else { break };
+            let hedge_delay = if answers.is_empty() {
+                HEDGE_DELAY.max(now - started_at)
+            } else {
+                prompt_duration
+            };
+            let Ok(next) = timeout_at(end.min(now + hedge_delay), requests.next()).await else {
+                // A passing failure of one node must not leave the lookup to a silent one.
+                if sufficient_at.is_none() {
+                    unasked.extend(failed_nodes.drain(..));
+                }
+                (start_count, is_hedge) =
+                    (if Instant::now() < end { running.len() } else { 0 }, true);
+                continue;
+            };
+            let Some((node, result, duration)) = next else { break };
+            let request = running.remove(&node).expect("the request is running");
+            self.charge_request(node, &request, sufficient_at, prompt_duration, result.is_ok());
+            (start_count, is_hedge) = (usize::from(result.is_err()), false);
             match result {
                 Ok(answer) => {
+                    if answers.is_empty() {
+                        prompt_duration = PROMPT_DURATION.max(2 * duration);
+                    }
+                    budgets.update_state(node, |state| state.is_late = duration > prompt_duration);
                     answers.push((node, answer));
-                    self.failed_nodes.remove(&node);
-                    self.silent_nodes.remove(&node);
-                    deadline = Instant::now() + GRACE_PERIOD.max(2 * started_at.elapsed());
-                    start_count = 0;
+                    if answers.len() == required_count {
+                        sufficient_at = Some(Instant::now());
+                    }
                 }
-                Err(error) => self.record_failure(node, error),
+                Err(error) => {
+                    self.0.record_nodes.record_failure(node, &error);
+                    failed_nodes.push(node);
+                    failure = (node, error);
+                }
             }
         }
-        self.failed_nodes.extend(&running);
-        if Instant::now() >= deadline {
-            for node in running.into_iter().filter(|&node| self.silent_nodes.insert(node)) {
-                self.probes.spawn(wait_for_status(self.reader.clone(), node));
-            }
+        for (&node, request) in &running {
+            self.charge_request(node, request, sufficient_at, prompt_duration, false);
+            budgets.update_state(node, |s| (s.is_late, s.has_overdue_request) = (true, true));
         }
-        answers
-    }
-
-    pub fn has_silent_node(&self) -> bool {
-        !self.silent_nodes.is_empty()
-    }
-
-    pub fn record_failure(&mut self, node: NodeId, error: NodeError) {
-        tracing::debug!(%node, %error, "a lookup of identities failed");
-        if matches!(&error, NodeError::Refused(response) if response.code == ErrorCode::Forbidden) {
-            self.refusal.notify_one();
+        if !running.is_empty() {
+            tokio::spawn(self.clone().finish_overdue_requests(requests, prompt_duration));
         }
-        self.failed_nodes.insert(node);
-        self.last_failure = Some((node, error));
+        match sufficient_at {
+            Some(_) => (answers[0].0, Ok(answers)),
+            // No validator confirms the refusal of one of these nodes.
+            None => (failure.0, Err(NodeError::Unconfirmed(failure.1.into()))),
+        }
     }
 
-    /// Returns the latest failure, or a timeout if no node has responded.
-    pub fn take_failure<T>(&mut self) -> Answer<T> {
-        let first_node =
-            self.list_nodes().first().copied().unwrap_or(NodeId::new(Role::Archive, 0));
-        let (node, error) = self.last_failure.take().unwrap_or((first_node, NodeError::Timeout));
-        // No validator confirms the refusal of one of these nodes.
-        (node, Err(NodeError::Unconfirmed(error.into())))
+    /// Also returns the duration of `request`. It sets `has_status` if a slow node answers its status.
+    async fn run_request<T>(
+        self,
+        node: NodeId,
+        request: impl Future<Output = Result<T, NodeError>>,
+        has_status: Arc<AtomicBool>,
+    ) -> (NodeId, Result<T, NodeError>, Duration) {
+        let sent_at = Instant::now();
+        let probe_status = async {
+            sleep(HEDGE_DELAY).await;
+            has_status.store(self.fetch_status(node).await.is_ok(), Ordering::Relaxed);
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            result = timeout(self.read_timeout(), request) => result.unwrap_or(Err(NodeError::Timeout)),
+            result = probe_status => result,
+        };
+        (node, result, sent_at.elapsed())
     }
 
-    fn list_nodes(&self) -> Vec<NodeId> {
-        let has_archives = self.reader.chain().count_nodes(Role::Archive) >= MIN_ARCHIVE_COUNT;
+    /// Returns until when a lookup that has its required answers waits for `request`.
+    fn get_request_deadline(
+        &self,
+        node: NodeId,
+        request: &OpenRequest,
+        prompt_duration: Duration,
+    ) -> Instant {
+        let state = self.0.record_nodes.budgets.get_state(node);
+        let duration = match (state.has_budget(), request.has_status.load(Ordering::Relaxed)) {
+            (true, true) => RESPONSIVE_GRACE_PERIOD.max(prompt_duration),
+            (true, false) => GRACE_PERIOD.max(prompt_duration),
+            (false, _) if state.is_late => Duration::ZERO,
+            (false, _) => prompt_duration,
+        };
+        request.sent_at + duration
+    }
+
+    /// Charges the time since `request` ceased to be prompt, if the lookup did not require it.
+    fn charge_request(
+        &self,
+        node: NodeId,
+        request: &OpenRequest,
+        sufficient_at: Option<Instant>,
+        prompt_duration: Duration,
+        has_answer: bool,
+    ) {
+        if let Some(sufficient_at) = sufficient_at {
+            let wait = sufficient_at.max(request.sent_at + prompt_duration).elapsed();
+            self.0.record_nodes.budgets.charge_wait(node, wait, has_answer);
+        }
+    }
+
+    async fn finish_overdue_requests<T>(
+        self,
+        mut requests: FuturesUnordered<
+            impl Future<Output = (NodeId, Result<T, NodeError>, Duration)>,
+        >,
+        prompt_duration: Duration,
+    ) {
+        while let Some((node, result, duration)) = requests.next().await {
+            self.0.record_nodes.budgets.update_state(node, |state| {
+                state.is_late = result.is_err() || duration > prompt_duration;
+                state.has_overdue_request = false;
+            });
+        }
+    }
+
+    fn list_record_nodes(&self) -> Vec<NodeId> {
+        let RecordNodes { budgets, proof_budgets, first_index, .. } = &self.0.record_nodes;
+        let has_archives = self.chain().count_nodes(Role::Archive) >= MIN_ARCHIVE_COUNT;
         let roles: &[_] =
             if has_archives { &[Role::Archive] } else { &[Role::Archive, Role::Producer] };
-        let mut nodes = self.reader.transport().list_nodes(roles, self.first_index);
-        nodes.sort_by_key(|node| self.failed_nodes.contains(node));
+        let mut nodes = self.transport().list_nodes(roles, *first_index);
+        nodes.sort_by_cached_key(|&node| {
+            let state = budgets.get_state(node);
+            let has_budgets = state.has_budget() && proof_budgets.get_state(node).has_budget();
+            (state.has_overdue_request, state.is_late, !has_budgets)
+        });
         nodes
     }
 }
 
-/// Returns `node` once it answers within a grace period, or has left the network.
-async fn wait_for_status(reader: ChainReader, node: NodeId) -> NodeId {
-    while reader.chain().get_node(node).is_some()
-        && !matches!(timeout(GRACE_PERIOD, reader.fetch_status(node)).await, Ok(Ok(_)))
-    {
-        sleep(PROBE_INTERVAL).await;
-    }
-    node
-}
+#[cfg(test)]
+mod tests;

@@ -1,14 +1,15 @@
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use hinterland_api_types::ErrorCode;
+use hinterland_api_types::{ErrorCode, TradeResponse, TradeState};
 use hinterland_client_core::testing::create_ledger;
 use hinterland_ledger::BlockTemplate;
 use hinterland_types::testing::{Fixture, FixtureConfig, parse_name};
-use hinterland_types::{ProvenResults, QuarterHour, Role, Slot, encode};
+use hinterland_types::{ProvenResults, Receipt, Slot, Timestamp, encode};
 
 use super::*;
-use crate::ClientOptions;
-use crate::mock_node::{connect_to_nodes, encode_status};
+use crate::mock_node::connect_to_nodes;
+use crate::{ClientOptions, Objection, Screener};
 
 #[derive(Debug, Clone, Copy)]
 enum Reply {
@@ -17,6 +18,12 @@ enum Reply {
     Shows(usize),
     /// Likewise, but the first two requests for the proof fail.
     ProvesLate(usize),
+    /// Shows and proves the first use, but fails every lookup after its first.
+    ShowsOnce,
+    /// Shows the first use, whose block it cannot read.
+    LacksProof,
+    /// Cannot read the entry of the first trade of a request with two trades.
+    LacksEntry,
     /// Claims a later result than all, which it cannot prove.
     Invents,
     Fails,
@@ -47,29 +54,59 @@ fn settle_trades(fixture: &Fixture) -> Vec<ProvenResults> {
     [("a", Slot(1), 0), ("b", Slot(2), 0), ("a", next_day, 96)].map(settle_trade).into()
 }
 
-/// Looks up the terms of the second use of `a`, and returns the height of the earlier result.
-async fn look_up(replies: &[Reply]) -> Result<Option<u64>, ReadError> {
+/// Returns a reader whose archives give `replies`, and the terms of the second use of `a`. The validators
+/// retain that use if `has_second_use`.
+async fn connect_to_archives(replies: &[Reply], has_second_use: bool) -> (ChainReader, Trade) {
     let archive_count = replies.len() as u16;
-    let fixture =
-        Fixture::new(&FixtureConfig { archive_count, has_operators: false, ..Default::default() });
+    // The first use is no longer retained, and the gate of the second is open.
+    let genesis_time = Timestamp(Timestamp::now().0 - 36 * 3_600_000);
+    let config =
+        FixtureConfig { archive_count, genesis_time, has_operators: false, ..Default::default() };
+    let fixture = Fixture::new(&config);
     let proofs = settle_trades(&fixture);
     let trade = proofs[SECOND_USE].results[0].trade.clone();
+    let receipt = proofs[SECOND_USE].clone().verify(&fixture.chain).unwrap().create_receipt(0);
     let replies = replies.to_vec();
     let proof_request_count = Arc::new(AtomicUsize::new(0));
+    let lookup_count = AtomicUsize::new(0);
     let respond = move |node: NodeId, path: &str| {
+        if node.role == Role::Validator && path.starts_with("/v1/trades/") {
+            return match has_second_use {
+                true => (200, encode_trade_response(&receipt)),
+                false => (404, br#"{"code": "unknown_trade", "message": ""}"#.into()),
+            };
+        }
         let create_claim = |proof: &ProvenResults| RecordedResult {
             index: 0,
-            delivery_start: proof.results[0].trade.delivery_start,
-            height: proof.finality_proof.header().height,
-            leaf_index: proof.results[0].leaf_index,
+            delivery_start: Some(proof.results[0].trade.delivery_start),
+            height: Some(proof.finality_proof.header().height),
+            leaf_index: Some(proof.results[0].leaf_index),
         };
         let reply =
             if node.role == Role::Archive { replies[usize::from(node.index)] } else { Fails };
         let results = match (reply, path.starts_with(PATH)) {
             (Absent, true) => Vec::new(),
             (Shows(index) | ProvesLate(index), true) => vec![create_claim(&proofs[index])],
+            (ShowsOnce, true) if lookup_count.fetch_add(1, Ordering::Relaxed) == 0 => {
+                vec![create_claim(&proofs[FIRST_USE])]
+            }
+            (ShowsOnce, false) if path == "/v1/results" => {
+                return (200, encode(&proofs[FIRST_USE]));
+            }
+            (LacksProof, true) => vec![create_claim(&proofs[FIRST_USE])],
+            (LacksEntry, true) => {
+                vec![RecordedResult {
+                    index: 0,
+                    delivery_start: None,
+                    height: None,
+                    leaf_index: None,
+                }]
+            }
             (Invents, true) => {
-                vec![RecordedResult { height: Height(9), ..create_claim(&proofs[SECOND_USE]) }]
+                vec![RecordedResult {
+                    height: Some(Height(9)),
+                    ..create_claim(&proofs[SECOND_USE])
+                }]
             }
             (Shows(index), false) if path == "/v1/results" => return (200, encode(&proofs[index])),
             (ProvesLate(index), false)
@@ -83,7 +120,23 @@ async fn look_up(replies: &[Reply]) -> Result<Option<u64>, ReadError> {
         (200, serde_json::to_vec(&LookupResponse { height: Height(9), results }).unwrap())
     };
     let options = ClientOptions { read_timeout: Duration::from_secs(5), ..Default::default() };
-    let reader = connect_to_nodes(fixture.chain.clone(), Duration::ZERO, options, respond).await;
+    (connect_to_nodes(fixture.chain.clone(), Duration::ZERO, options, respond).await, trade)
+}
+
+fn encode_trade_response(receipt: &Receipt) -> Vec<u8> {
+    serde_json::to_vec(&TradeResponse {
+        height: Height(9),
+        status: TradeState::Settled,
+        submitter: receipt.submitter,
+        trade: receipt.trade.clone(),
+        receipt: Some(receipt.clone()),
+    })
+    .unwrap()
+}
+
+/// Looks up the terms of the second use of `a`, and returns the height of the earlier result.
+async fn look_up(replies: &[Reply]) -> Result<Option<u64>, ReadError> {
+    let (reader, trade) = connect_to_archives(replies, false).await;
     let results = reader.find_earlier_results(&[&trade]).await?;
     Ok(results[0].as_ref().map(|result| result.height().0))
 }
@@ -117,36 +170,64 @@ async fn lookup_fails_without_an_answer_whose_claims_are_proven() {
     assert!(look_up(&[Fails, Shows(OTHER_IDENTITY)]).await.is_err());
 }
 
-#[test]
-fn requests_with_the_longest_ids_stay_below_the_limit_on_a_body() {
-    let trade = Fixture::default().create_trade(&"𝔸".repeat(100), 0, 1);
-    let (request, count) = create_request(&vec![&trade; MAX_LOOKUP_IDENTITIES], usize::MAX);
-    assert_eq!(request.groups[0].trade_ids.len(), count);
-    assert!(serde_json::to_vec(&request).unwrap().len() < 1 << 20);
+/// A limit of safety: this looks the same as one honest archive and one that is down.
+#[tokio::test]
+#[should_panic(expected = "one denial was accepted")]
+async fn one_of_two_archives_cannot_hide_a_result_while_the_other_is_down() {
+    assert!(look_up(&[Absent, Fails]).await.is_err(), "one denial was accepted");
 }
 
 #[tokio::test]
-async fn silent_archive_counts_again_once_it_answers() {
-    let fixture = Fixture::new(&FixtureConfig { archive_count: 2, ..Default::default() });
-    let chain = fixture.chain.clone();
-    let respond = move |_, _: &str| (200, encode_status(&chain, Height(9)));
-    let reader =
-        connect_to_nodes(fixture.chain.clone(), Duration::ZERO, Default::default(), respond).await;
-    let mut nodes = RecordNodes::new(&reader);
-    let deadline = || Instant::now() + Duration::from_secs(60);
-    let query_with_silence = |node: NodeId| async move {
-        if node.index == 1 { std::future::pending().await } else { Ok(()) }
-    };
-    assert_eq!(nodes.collect_answers(deadline(), query_with_silence).await.len(), 1);
-    assert!(nodes.has_silent_node());
+async fn one_denial_does_not_suffice_with_three_archives() {
+    assert!(look_up(&[Absent, Fails, Fails]).await.is_err());
+    assert_eq!(look_up(&[Absent, Fails, Absent]).await.unwrap(), None);
+}
 
-    // The second archive now answers, but always after the first.
-    let query_with_delay = |node: NodeId| async move {
-        sleep(Duration::from_millis(20) * node.index.into()).await;
-        Ok(())
-    };
-    let end = deadline();
-    while nodes.collect_answers(end, query_with_delay).await.len() < 2 {
-        assert!(Instant::now() < end, "the lookups never wait for the archive again");
+#[tokio::test]
+async fn one_archive_cannot_make_a_settled_reuse_a_conflict() {
+    let (reader, trade) = connect_to_archives(&[Shows(FIRST_USE), Fails], true).await;
+    assert!(reader.find_earlier_results(&[&trade]).await.unwrap()[0].is_none());
+}
+
+async fn wait_for_next_verdicts<K>(screener: &mut Screener<K>) -> Vec<(K, Option<Objection>)> {
+    loop {
+        let verdicts = screener.wait_for_verdicts().await;
+        if !verdicts.is_empty() {
+            return verdicts;
+        }
     }
+}
+
+#[tokio::test]
+async fn claim_counts_although_its_archive_misses_the_next_lookup() {
+    let (reader, trade) = connect_to_archives(&[Absent, ShowsOnce], false).await;
+    let mut screener = Screener::new(reader, parse_name("exchange"));
+    screener.push_trade((), trade);
+    let verdicts = wait_for_next_verdicts(&mut screener).await;
+    assert!(matches!(verdicts[..], [((), Some(Objection::ReusedId(_)))]), "{verdicts:?}");
+}
+
+#[tokio::test]
+async fn undecided_trade_delays_no_other() {
+    for reply in [LacksProof, LacksEntry] {
+        let (reader, trade) = connect_to_archives(&[reply, reply], false).await;
+        let mut screener = Screener::new(reader, parse_name("exchange"));
+        screener.push_trade("reused", trade.clone());
+        screener.push_trade("new", Trade { trade_id: "new".parse().unwrap(), ..trade });
+        let verdicts = wait_for_next_verdicts(&mut screener).await;
+        assert!(matches!(verdicts[..], [("new", None::<Objection>)]), "{verdicts:?}");
+        while screener.get_backlog().last_failure.is_none() {
+            assert!(screener.wait_for_verdicts().await.is_empty());
+        }
+        assert_eq!(screener.get_backlog().trade_count, 1);
+    }
+}
+
+#[test]
+fn requests_with_the_longest_ids_stay_below_the_limit_on_a_body() {
+    let trade = Fixture::default().create_trade(&"𝔸".repeat(100), 0, 1);
+    let count = count_part_trades(std::iter::repeat(&trade), MAX_LOOKUP_IDENTITIES);
+    let (request, _) = create_request(&vec![&trade; count]);
+    assert_eq!(request.groups[0].trade_ids.len(), count);
+    assert!(serde_json::to_vec(&request).unwrap().len() < 1 << 20);
 }
