@@ -23,6 +23,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Switching releases without a maintenance window](protocol/releases.md)
 - [Seven slow producers, and a leader that is catching up](protocol/slow-rotation.md)
 - [Hints for the signatures of batches](protocol/signature-hints.md)
+- [A step of the system clock](protocol/clock-steps.md)
+- [Timeouts that follow a node's own tasks](protocol/measured-timeouts.md)
 
 ## Data path and network
 
@@ -77,6 +79,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Exposure on a trade's path](ledger/exposure.md)
 - [The cost of a participant in a block](ledger/member-tables.md)
 - [Execution on several cores](ledger/parallel-execution.md)
+- [Bounding the work of a block](ledger/bounded-work.md)
 
 ## Storage
 
@@ -92,6 +95,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Only archives and producers keep the member index](storage/member-index-roles.md)
 - [An archive whose memory and start do not grow](storage/identity-record.md)
 - [An archive's history as objects](storage/object-storage.md)
+- [A property test of restores](storage/restore-property-test.md)
 
 ## API, clients and commands
 
@@ -128,6 +132,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [Resending a batch that a later one has overtaken](clients/overtaken-batches.md)
 - [Python as a binding of the Rust client](clients/python-binding.md)
 - [A silent archive and the gateway's latency](gateway/silent-archive.md)
+- [The order of the calls on one trade](clients/order-of-calls.md)
+- [The order of the requests on one trade](gateway/order-of-requests.md)
 
 ## Targets and baselines
 
@@ -382,3 +388,75 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Four schedules with restores that failed](bugs/schedules-with-restores.md)
 - [Archives denied trades that had expired late](bugs/late-expiries-unknown.md)
 - [A resubmission of a trade that was booked late got `outside_window`](bugs/late-booked-trade-refused.md)
+- [An archive could not repair or fill its store](bugs/archive-could-not-repair-its-store.md)
+- [An archive restarted 30 times a second on an unwritable store](bugs/archive-restart-loop.md)
+- [An auditor's checkpoint called the restored chain bad](bugs/audit-checkpoint-keeps-abandoned-epoch.md)
+- [The back office's page showed old figures as current, and denied trades](bugs/back-office-page-showed-old-figures.md)
+- [The import dropped a payment, and booked a charge as a payout](bugs/bank-entry-booked-wrongly.md)
+- [One bank transaction was booked from its notification and from its statement](bugs/bank-transaction-booked-twice.md)
+- [A cancelled trade read as `settled`](bugs/cancelled-trade-read-as-settled.md)
+- [A change of the nodes left clients without a producer](bugs/change-leaves-no-reachable-producer.md)
+- [A step of all clocks expired trades and halted the chain](bugs/clock-step-halts-chain.md)
+- [After `close()`, a withdrawal overtook the same client's batch](bugs/close-forgets-batch-in-flight.md)
+- [The member that signed a close-out got the house's trade in its feed](bugs/close-out-shows-foreign-trade.md)
+- [Two concurrent look-alike references credited one payment twice](bugs/concurrent-look-alike-payments.md)
+- [A connected client ignored the batches of one that its process closed](bugs/connected-client-ignores-closed-clients-batch.md)
+- [A race in the filter of corrections could reject a valid block](bugs/correction-filter-race.md)
+- [A daemon kept the trust file's lock for its whole life](bugs/daemon-keeps-trust-lock.md)
+- [A delayed batch settled terms that its member had corrected](bugs/delayed-batch-matches-corrected-terms.md)
+- [`evidence verify` convicted an honest producer](bugs/evidence-convicts-honest-producer.md)
+- [Under an extended gate, a superseded replacement was reported as `mismatch`](bugs/extended-gate-reports-mismatch-for-superseded.md)
+- [The gateway sent withdrawn terms under an extended gate](bugs/extended-gate-settles-withdrawn-trade.md)
+- [With S3's latency, a feed never passed an old, large block](bugs/feed-fetched-pages-one-by-one.md)
+- [A trade file stated other terms than those that settled](bugs/file-states-other-terms.md)
+- [After a fork from disk images, the nodes with the true blocks exited](bugs/fork-stopped-the-intact-nodes.md)
+- [Without two complete archives every disk filled, and the remedy needed the halted chain](bugs/full-disks-halted-the-chain.md)
+- [The gateway took all of PostgreSQL's connections, or could not use the server](bugs/gateway-postgresql-connections.md)
+- [After a key rotation, the gateway confirmed replaced terms again](bugs/gateway-reconfirms-replaced-terms.md)
+- [Four chunked requests blocked a token, and an oversized body broke its connection](bugs/gateway-request-bodies.md)
+- [The gateway's tables were wrong after a restore or a failover of their database](bugs/gateway-tables-after-a-restore.md)
+- [The gateway served its trading token in plain text on any address](bugs/gateway-token-without-tls.md)
+- [After a restart, a refused replacement blocked the withdrawal](bugs/held-refusal-blocks-withdrawal.md)
+- [`DELETE` answered `withdrawn` from an earlier trade](bugs/keyed-withdrawal-repeats-earlier-trade.md)
+- [The lookup of an old trade gave an earlier result, or none](bugs/lookup-returned-an-earlier-result.md)
+- [Several nodes could share one watermark](bugs/one-watermark-for-several-nodes.md)
+- [The gateway sent terms that had been withdrawn during an outage](bugs/outage-sends-withdrawn-terms.md)
+- [After an outage of 31 min, a chain with risk prices never settled again](bugs/outage-with-risk-prices.md)
+- [A payout was ordered twice](bugs/payout-ordered-twice.md)
+- [The expiry of positions stalled a large chain for 9 s](bugs/position-expiry-stalls-chain.md)
+- [Python refused ordinary values with built-in exceptions, and ignored the system's CA directory](bugs/python-argument-types-and-ca-directory.md)
+- [Python calls hung under gevent, in uWSGI's workers and after an exception in `logging`](bugs/python-calls-hang-in-servers.md)
+- [A Python client in a daemon consumed data from the application's socket](bugs/python-daemon-reads-application-socket.md)
+- [Python's tests asserted less after the binding](bugs/python-tests-lost-assertions.md)
+- [A submission that waited for quota got no result when its gate closed](bugs/quota-wait-outlasts-gate.md)
+- [One validator that had missed a restore made reads report abandoned trades](bugs/read-from-an-abandoned-epoch.md)
+- [A rekeyed network could not be restored onto new addresses](bugs/rekeyed-network-could-not-move.md)
+- [A replacement that started during a stall lost to the terms that it corrected](bugs/replacement-in-stall-loses-to-earlier-terms.md)
+- [After a restore, `submit` left a withdrawn trade pending at its earlier terms](bugs/rerun-after-restore-keeps-terms-of-withdrawn-trade.md)
+- [After a restore, the rerun of a file settled a withdrawn trade](bugs/rerun-after-restore-settles-withdrawn-row.md)
+- [A restore from objects abandoned intact final blocks](bugs/restore-abandoned-intact-packs.md)
+- [The gateway's withdrawal kept the terms of a refused replacement](bugs/restore-loses-withdrawal.md)
+- [Validators signed a used plan, a second plan, or one from a fast clock](bugs/restore-plan-signed-twice.md)
+- [A resubmission stayed `pending` for ever after other terms had settled](bugs/resubmission-stays-pending.md)
+- [One revocation stopped all of an exchange's trades for 10 s](bugs/revocation-stalls-other-trades.md)
+- [A revoked agent's gateway ended settled trades as `unknown`](bugs/revoked-agent-ends-settled-trades-as-unknown.md)
+- [One `set-risk-price` stopped all trading](bugs/risk-price-blocks-all-trades.md)
+- [The rollback of a failed release committed that release](bugs/rollback-committed-failed-release.md)
+- [The rotation of one member's key stopped all trading](bugs/rotation-blocks-all-trades.md)
+- [A short rollback, or one after failed writes of the watermark, lost a settled trade](bugs/short-rollback-lost-a-settled-trade.md)
+- [A signed restore never resumed](bugs/signed-restore-never-resumed.md)
+- [Silent producers delayed the results of late rows by minutes](bugs/silent-nodes-delayed-late-rows.md)
+- [`--allow-similar-reference` made a repeated payout exit 0](bugs/similar-reference-option-hid-a-repetition.md)
+- [A valid block of over 1.2 s never became final](bugs/slow-block-never-final.md)
+- [One slow disk in a bare quorum stopped settlement](bugs/slow-disk-breaks-5-s.md)
+- [`upgrade stage` could leave the next binary writable by every user](bugs/staged-binary-writable-by-all.md)
+- [A staged binary returned to the old one because of an earlier restore](bugs/staged-release-undone-by-old-restore.md)
+- [`status` passed although an archive's store lacked history](bugs/status-passed-with-incomplete-store.md)
+- [While one archive was stopped, the gateway never sent a corrected trade again](bugs/stopped-archive-blocks-gateway-trade.md)
+- [A client lost the trust file's evidence of a fork](bugs/trust-file-lost-its-evidence.md)
+- [A correction that was delayed before its signature undid a later one](bugs/unsigned-correction-undoes-later-one.md)
+- [One producer filled every honest producer's blocks with unsigned transactions](bugs/unsigned-transactions-fill-blocks.md)
+- [`upgrade status` passed while the chain ran under the old rules](bugs/upgrade-status-under-old-rules.md)
+- [`verify` accepted a receipt of an abandoned epoch, and refused the true one](bugs/verify-accepted-an-abandoned-epoch.md)
+- [A withdrawal that matched nothing cancelled a valid one](bugs/withdrawal-cancels-withdrawal.md)
+- [`withdraw` missed terms that another process had sent](bugs/withdrawal-misses-row-of-other-process.md)
