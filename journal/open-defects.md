@@ -21,6 +21,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | A silent statement | `slow_statement_shows_progress…` |
 | A delayed error of a read | `test_two_nodes_that_send_endless_responses…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
+| Terms that were replaced while their gateway was down return after a rotation | `a_rotation_does_not_revive_terms_that_were_replaced_while…` |
 | Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | `a_removed_node_gets_no_token_before…` |

@@ -14,6 +14,6 @@ A tester (a model) found these in Chromium.
 
 The page also names a suspension, a proxy's error, a changed token, each trade's amount and the currency, and reaches all open items. A receipt with a byte order mark is valid in every command.
 
-**Still open.** The dashboard's warning of censorship is a guess from empty blocks. It can name an honest producer at a few trades per second, and misses two that censor.
+**The dashboard** suspected a producer whose blocks were the only empty ones. That named an honest one twice in 280 s at 3 trades/s, and missed two that censor. It now needs half of the producers to have ten trades in every block.
 
-**Tests.** The last three of `back_office.test.js`.
+**Tests.** The last three of `back_office.test.js`, and `model.test.js`.

@@ -27,6 +27,8 @@ const GRACE_SLOTS = 3;
 const MAX_PIPELINE_DEPTH = 4;
 /** A producer gets a warning after this many bad slots in a row. */
 const BAD_SLOT_COUNT = 3;
+/** Beside blocks with this many trades, an empty one is no chance. */
+const MIN_BUSY_TRADE_COUNT = 10;
 
 /**
  * Returns whether the node's blocks and leader are those of the chain at present.
@@ -140,9 +142,10 @@ export function listProducerWarnings(overview) {
       return [`${name} answers, but has missed its last ${BAD_SLOT_COUNT} slots`];
     }
     const recent = columns.filter(({ slot }) => slot >= (turns[0]?.slot ?? 0));
-    const isOnlyEmptyOne = recent.every(({ block }) => (block?.producer === producer) === (block?.trade_count === 0));
-    const hasOthers = recent.some(({ block }) => block?.producer !== producer);
-    return isOnlyEmptyOne && hasOthers ? [`${name} may be censoring: its last ${BAD_SLOT_COUNT} blocks have no trade, and all others have some`] : [];
+    const listCounts = (/** @type {number} */ index) => recent.flatMap(({ block }) => (block?.producer === index ? [block.trade_count] : []));
+    const busyCount = producers.map(listCounts).filter((counts) => counts.length > 0 && Math.min(...counts) >= MIN_BUSY_TRADE_COUNT).length;
+    const isSuspect = Math.max(...listCounts(producer)) === 0 && 2 * busyCount >= producers.length;
+    return isSuspect ? [`${name} may be censoring: its last ${BAD_SLOT_COUNT} blocks have no trade, and those of most others have many`] : [];
   });
 }
 

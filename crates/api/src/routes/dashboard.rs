@@ -18,5 +18,7 @@ const FILES: [(&str, &str, &str); 7] = [
 ];
 
 pub fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    create_file_router(FILES).route("/", get(async || Redirect::temporary("dashboard")))
+    create_file_router(FILES)
+        .route("/", get(async || Redirect::temporary("dashboard")))
+        .route("/dashboard/", get(async || Redirect::temporary("../dashboard")))
 }

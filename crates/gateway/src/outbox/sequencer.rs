@@ -172,7 +172,15 @@ impl Sequencer {
         self.insert_submission(submission, history);
         let entry = self.get_entry(submission.id);
         (entry.is_recovered, entry.is_unsent) = (true, false);
+        let last_correction = history.iter().rfind(|other| other.intent.is_correction());
         for later in history.iter().filter(|other| other.id > submission.id) {
+            // A replacement that a further correction has stopped has had no effect of its own.
+            let is_stopped = later.status == Status::Superseded
+                && !later.was_executed
+                && last_correction.is_some_and(|last| last.id > later.id);
+            if is_stopped && submission.was_executed {
+                continue;
+            }
             // After a refused replacement, the member relies on the terms that had executed.
             let is_refused = later.intent == Intent::Replace && later.status.is_refusal();
             if !(is_refused && submission.was_executed) {

@@ -150,6 +150,32 @@ fn a_rotation_does_not_revive_terms_that_another_process_has_replaced() {
 }
 
 #[test]
+#[should_panic(expected = "the replaced terms settle")]
+fn a_rotation_does_not_revive_terms_that_were_replaced_while_the_gateway_was_down() {
+    let workspace = start_small_devnet();
+    let trade = create_trade("replaced", "1");
+    Gateway::start(&workspace, "utility-000", "").api.send_request(
+        "POST",
+        "/v1/trades",
+        &trade,
+        202,
+    );
+    workspace.write_trades("trades.csv", &[("replaced", "60")]);
+    workspace.run_command(
+        "submit --dir net --as utility-000 --receipts out --timeout-s 3 --replace trades.csv",
+        1,
+    );
+    workspace.run_command("keygen --role participant --output rotated", 0);
+    workspace.apply_action("rotate-key utility-000 --public-key rotated.public.json");
+
+    let buyer = Gateway::start(&workspace, "utility-000", "--key rotated.secret.json");
+    let seller = Gateway::start(&workspace, "utility-001", "");
+    seller.api.try_send("POST", "/v1/trades", &[], &trade.to_string()).unwrap();
+    let submission = buyer.api.get_json("/v1/submissions/1?wait=result&timeout_s=60");
+    assert_eq!(submission["status"], "superseded", "the replaced terms settle");
+}
+
+#[test]
 fn an_agent_that_is_revoked_while_it_is_down_reports_the_results_of_its_trades_in_flight() {
     let workspace = start_small_devnet();
     let agent = Gateway::start(&workspace, "exchange", "");

@@ -319,3 +319,11 @@ fn a_submission_outranks_each_batch_that_may_have_been_sent_and_no_more() {
     let harness = Harness::recover(&[(Replace, 1, Accepted)]);
     assert_eq!(select(&harness, FIRST_EXPIRY), FIRST_EXPIRY.next());
 }
+
+#[test]
+fn executed_terms_are_sent_again_if_no_replacement_has_had_an_effect() {
+    let requests = [(Confirm, 1, Pending), (Replace, 2, Superseded), (Replace, 3, Suspended)];
+    Harness::recover(&requests).assert_sends(&[(1, Confirm, 1)]);
+    // Another process has outranked the replacement.
+    assert_eq!(Harness::recover(&requests[..2]).take_actions(), [(1, Action::CheckTerms, 1)]);
+}
