@@ -8,6 +8,7 @@ Testers (models) found these.
 | The id `Łódź-1` stopped the tables for ever in a LATIN1 database | The server cannot convert it, and the block is final | The tables do not start in such a database, and `/v1/status` says why. Escaping the id would break joins with the member's own tables |
 | `sslmode=verify-full` was refused | The driver lacks that mode | It maps to `require`, which already verifies the name and the chain |
 | With two hosts, a silent first one stopped the tables | One timeout covered all hosts. The driver's own covers only the TCP handshake, which a paused server completes | Each host gets its own attempt |
+| A host that froze after the connection stopped the tables without an error | Its kernel still answers, so no TCP timeout ends the write | A write fails after 70 s. Only the tester's script shows this, because a test would take that long |
 | An error printed a part of the password | An unescaped `@` ended the password, and the rest became the host or a parameter | A URL with two `@` is refused, and the error has no text of the URL |
 
 **Cost.** Tables in a database of another encoding must be rebuilt. `load_balance_hosts` has no effect.

@@ -30,4 +30,8 @@ The tester's script imported the statements one at a time. The guide now imports
 -        import_bank_file(devnet, statement)
 +    second_report = re.search(r"<Stmt>.*</Stmt>", statements[1], re.S)[0]
 +    import_bank_file(devnet, statements[0].replace("</Stmt>", "</Stmt>" + second_report))
+-                              "--house-iban", HOUSE_IBAN, "--reconciled-restore", epoch, "--message-id", f"REST-{cycle}")
++                              "--house-iban", HOUSE_IBAN, "--reconciled-restore", epoch)
 ```
+
+A further tester showed that the script could not fail with `--message-id`, which the command now refuses for a first order.

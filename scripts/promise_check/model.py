@@ -671,10 +671,10 @@ class Ledger:
         for identity, (submitter, terms) in list(self.pending.items()):
             if name in identity[:2]:
                 self.refused_terms.pop(identity, None)
+                self.refusal_expiries.pop(identity, None)
                 self.changed_identities.add(identity)
             if submitter == name:
                 self.remove_pending(identity)
                 self.replacement_expiries.pop(identity, None)
-                self.refusal_expiries.pop(identity, None)
                 self.latest_deliveries.pop(identity, None)
                 self.add_tombstone(submitter, terms, False, True)

@@ -2,14 +2,19 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
 use super::postgresql::PostgresqlDatabase;
 use super::postgresql_server::PostgresqlServer;
 use super::rows::{Column, Writes};
 use super::sqlite::{DECIMAL_SUFFIX, SqliteDatabase};
+
+/// A frozen server still acknowledges every packet. This exceeds its `lock_timeout`.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(70);
 
 pub enum DatabaseLocation {
     Sqlite(PathBuf),
@@ -51,7 +56,9 @@ impl Database {
     pub async fn apply_writes(&mut self, writes: &Writes) -> Result<()> {
         match self {
             Self::Sqlite(database) => block_in_place(|| database.apply_writes(writes)),
-            Self::Postgresql(database) => database.apply_writes(writes).await,
+            Self::Postgresql(database) => timeout(WRITE_TIMEOUT, database.apply_writes(writes))
+                .await
+                .context("PostgreSQL does not answer")?,
         }
     }
 

@@ -309,6 +309,10 @@ impl Sequencer {
         }
         if entry.may_be_changed_by_old_batch(status) {
             entry.is_checked = false;
+            // The later terms are sent meanwhile, so these are only looked up again.
+            if status == Status::QuotaExceeded && entry.is_corrected {
+                entry.overtaken_status.get_or_insert(status);
+            }
             self.timers.insert((self.recovery_end, id));
             return self.set_state(id, State::AwaitingExpiry);
         }

@@ -72,6 +72,11 @@ impl<'a> CorrectionDraft<'a> {
         self.trie.insert_entry(CorrectionEntry { key, submitter: submitter as u32, record });
     }
 
+    /// Returns the `signer_id` of the identity's refused terms.
+    pub fn find_refused_signer_id(&self, identity: IdentityDigest) -> Option<u32> {
+        self.find_entry(identity.0).map(|entry| entry.submitter)
+    }
+
     /// `signer_id` is the result of [`State::get_signer_id`] for the signer of `request`.
     pub fn set_refused_terms(&mut self, request: &Request, signer_id: u32) {
         let terms = RefusedTerms {

@@ -1,6 +1,6 @@
 //! Keeps an old file or a delayed batch from undoing a correction.
 
-use hinterland_types::{Hash, IndexEntry, Intent, Outcome, QuarterHour};
+use hinterland_types::{Hash, IndexEntry, Intent, Outcome, QuarterHour, Slot};
 
 use super::Transition;
 use crate::corrections::{ReplaceRefusal, Tombstone, get_overflow_key};
@@ -34,6 +34,13 @@ impl Transition<'_> {
     pub fn has_later_refusal(&self, request: &Request) -> bool {
         request.batch.get_first_expiry()
             < self.corrections.get_history(request.identity).refusal_expiry
+            && self.has_refused_terms(request)
+    }
+
+    /// Returns whether the identity has refused terms that the signer's current key has signed.
+    fn has_refused_terms(&self, request: &Request) -> bool {
+        let signer_id = self.parent.get_signer_id(request.submitter);
+        self.corrections.find_refused_signer_id(request.identity) == Some(signer_id)
     }
 
     /// Returns whether an earlier result of the identity has superseded the terms of `request`. Terms
@@ -102,10 +109,15 @@ impl Transition<'_> {
         {
             return;
         }
+        let mut history = self.corrections.get_history(request.identity);
+        let is_replacement =
+            self.rules.orders_refused_replacements && request.batch.intent().is_correction();
+        // A rotation has voided the earlier refusal.
+        let is_void = history.refusal_expiry > Slot(0) && !self.has_refused_terms(request);
         self.corrections.set_refused_terms(request, self.parent.get_signer_id(request.submitter));
-        if self.rules.orders_refused_replacements && request.batch.intent().is_correction() {
-            let mut history = self.corrections.get_history(request.identity);
-            history.refusal_expiry = request.batch.get_first_expiry();
+        if is_replacement || is_void {
+            history.refusal_expiry =
+                if is_replacement { request.batch.get_first_expiry() } else { Slot(0) };
             self.corrections.set_history(request.identity, pending_submitter, history);
         }
     }

@@ -708,3 +708,19 @@ fn delayed_batch_does_not_match_after_a_later_replacement_got_mismatch() {
         }
     }
 }
+
+#[test]
+fn rotation_voids_a_refused_replacement() {
+    for has_further_mismatch in [false, true] {
+        let mut harness = Harness::default();
+        let (trade, corrected) = create_variants(&harness);
+        harness.submit_confirmations(1, &[(1, &trade)]);
+        let mut batches = vec![harness.sign_intent(100, (0, Replace, &corrected))];
+        batches.extend(harness.rotate_key(2, 0));
+        assert_eq!(harness.append_block(2, &batches).tree.results().outcomes, [Mismatch]);
+        if has_further_mismatch {
+            assert_eq!(harness.submit_confirmations(3, &[(0, &corrected)]), [Mismatch]);
+        }
+        assert_eq!(harness.submit_confirmations(4, &[(0, &trade)]), [Settled]);
+    }
+}

@@ -323,7 +323,19 @@ fn a_submission_outranks_each_batch_that_may_have_been_sent_and_no_more() {
 #[test]
 fn executed_terms_are_sent_again_if_no_replacement_has_had_an_effect() {
     let requests = [(Confirm, 1, Pending), (Replace, 2, Superseded), (Replace, 3, Suspended)];
-    Harness::recover(&requests).assert_sends(&[(1, Confirm, 1)]);
+    let repetition = Action::Send(Confirm.to_repetition(Slot(0)));
+    assert_eq!(Harness::recover(&requests).take_actions(), [(1, repetition, 1)]);
     // Another process has outranked the replacement.
     assert_eq!(Harness::recover(&requests[..2]).take_actions(), [(1, Action::CheckTerms, 1)]);
+}
+
+#[test]
+fn held_terms_without_quota_are_not_sent_after_later_ones() {
+    let mut harness = Harness::recover(&[(Replace, 1, Accepted), (Confirm, 2, Accepted)]);
+    harness.assert_sends(&[(1, Replace, 1)]);
+    harness.pass_answer(1, Answer::OverQuota).assert_sends(&[(2, Confirm, 2)]);
+    harness.answer_with(1, QuotaExceeded).answer_with(2, Pending).assert_changes(&[(2, Pending)]);
+    harness.advance_time(RECOVERY_DURATION);
+    assert_eq!(harness.take_actions(), [(1, Action::CheckTerms, 1)]);
+    harness.pass_answer(1, Answer::HasTerms(false)).assert_changes(&[(1, QuotaExceeded)]);
 }
