@@ -6,7 +6,7 @@ Testers (models) found both on chains without archives, with no faulty node.
 Results are now ordered by height and leaf, also between the answers of different nodes.
 
 **The other party's withdrawal.** If the validators' search took over 1 s, the client read its own feed instead, and took that as proof of absence. A feed lacks the other party's `withdrawn`,
-so 17 to 21 of 30 lookups printed `unknown`. The feed now completes only a search for given terms.
+so 17 to 21 of 30 lookups printed `unknown`. The feed no longer completes that search. The first fix also took it from `withdraw`, which asks only about the member's own terms, and an existing test showed that it then needed both archives.
 
 **Cost.** If an archive is down and the validators have pruned the blocks, the lookup of an old trade fails, where the feed gave an answer that was usually right.
 

@@ -17,3 +17,8 @@ The third fix also made `backup_fills_the_slot_of_a_withholding_primary_although
 
 - The first looked like a slow backfill, because that was what the checker named.
 - The third looked like a leader that proposes its fallback block too early. Waiting longer for a primary's block would have let a Byzantine primary pass the stall timeout and end an honest term.
+
+## A restore that undid a release
+
+Seed 1237 reported that a restore omits a locked block. That block was the first of a new release, and not final. The simulator made its plan with the first binary, which since the fix of rollbacks
+leaves such a block out on purpose. The checker is unchanged, and the simulated operators now plan with the binary that they keep.

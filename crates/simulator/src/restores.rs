@@ -75,7 +75,9 @@ impl Cluster {
     ) -> Result<Chain, RestorePlanError> {
         let reports = Vec::from_iter(indexes.iter().map(|&index| self.create_report(index)));
         let (genesis, now) = (&self.fixture.chain, FIXTURE_GENESIS_TIME + self.now());
-        let plan = RestorePlan::new(genesis, reports.clone(), lost_nodes.into(), now)?;
+        let mut plan = RestorePlan::new(genesis, reports.clone(), lost_nodes.into(), now)?;
+        // The operators keep the latest release, although `genesis` is that of the first binary.
+        plan.undoes_release = false;
         let selection = plan.evaluate(genesis)?;
         self.trace_disruption(format_args!("certify {:?}", selection.restore));
         for (mechanism, is_reached) in [

@@ -195,7 +195,7 @@ async fn withdraw_trade(
             permit = lookup_permits.acquire() => Some(permit?),
             _ = async { bypass_interval.lock().await.tick().await } => None,
         };
-        let result = match reader.find_trade(identity).await? {
+        let result = match reader.find_own_trade(identity).await? {
             TradeLookup::Final(receipt) => Some((receipt, false)),
             TradeLookup::Cancelled(receipt, _) => Some((receipt, true)),
             TradeLookup::Pending if reader.find_pending_terms(name, identity).await?.is_some() => {

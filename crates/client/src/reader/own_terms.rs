@@ -30,7 +30,7 @@ impl ChainReader {
         if self.is_retained_at(trade, now) {
             return self.has_retained_result(trade).await;
         }
-        let may_hide_result = match self.find_trade(&identity).await? {
+        let may_hide_result = match self.find_own_trade(&identity).await? {
             TradeLookup::Final(latest) | TradeLookup::Cancelled(latest, _) => {
                 if latest.trade == *trade {
                     return Ok(true);

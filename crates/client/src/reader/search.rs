@@ -32,7 +32,15 @@ pub(crate) struct ResultSearch<'a> {
     reader: &'a ChainReader,
     queries: &'a [TradeQuery],
     heights: Range<u64>,
+    scope: ResultScope,
     progress: Mutex<Progress>,
+}
+
+/// Whose results a search must find. A party's feed has all but the other party's withdrawals.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ResultScope {
+    OwnFeed,
+    BothParties,
 }
 
 struct Progress {
@@ -50,7 +58,11 @@ impl<'a> ResultSearch<'a> {
         let (node_heights, timed_out_nodes) = Default::default();
         let progress =
             Progress { results, node_heights, feed_height: heights.end, timed_out_nodes };
-        Self { reader, queries, heights, progress: progress.into() }
+        Self { reader, queries, heights, scope: ResultScope::OwnFeed, progress: progress.into() }
+    }
+
+    pub fn with_scope(self, scope: ResultScope) -> Self {
+        Self { scope, ..self }
     }
 
     /// Asks one node at a time until one has searched all heights. Its proofs decide the queries that
@@ -226,9 +238,7 @@ impl<'a> ResultSearch<'a> {
     async fn scan_feed(&self) -> Option<()> {
         let &Credentials::Key { name, .. } = self.reader.credentials() else { return None };
         let admission_height = self.reader.get_directory().find_participant(name)?.admission_height;
-        // A feed lacks the other party's withdrawal, which may be the latest result of an identity.
-        let needs_both_parties = self.queries.iter().any(|query| query.delivery_start.is_none());
-        if needs_both_parties || self.queries[0].select_party(name) != name {
+        if self.scope == ResultScope::BothParties || self.queries[0].select_party(name) != name {
             return None;
         }
         sleep(FEED_DELAY).await;

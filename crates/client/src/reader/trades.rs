@@ -19,6 +19,7 @@ use hinterland_types::{
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::search::ResultScope;
 use super::{ChainReader, ResultSearch, check_min_height, convert_answer};
 use crate::ReadError;
 use crate::failover::{Answer, HEDGE_DELAY, REQUEST_TIMEOUT};
@@ -93,7 +94,21 @@ impl ChainReader {
     /// Fails if an archive that does not answer may be the only node that knows the latest trade, or
     /// if there is no archive and the search of the blocks exceeds `read_timeout`.
     pub async fn find_trade(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
-        match self.find_latest_result(identity).await? {
+        self.find_trade_in(identity, ResultScope::BothParties).await
+    }
+
+    /// Like [`Self::find_trade`], but it may omit an old trade that only the other party has confirmed and
+    /// withdrawn. A party's lookup then needs no more than one archive.
+    pub async fn find_own_trade(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
+        self.find_trade_in(identity, ResultScope::OwnFeed).await
+    }
+
+    async fn find_trade_in(
+        &self,
+        identity: &TradeIdentity,
+        scope: ResultScope,
+    ) -> Result<TradeLookup, ReadError> {
+        match self.find_latest_result(identity, scope).await? {
             TradeLookup::Final(receipt) => Ok(match self.find_cancellation(&receipt).await? {
                 Some(cancellation) => TradeLookup::Cancelled(receipt, cancellation.into()),
                 None => TradeLookup::Final(receipt),
@@ -103,16 +118,21 @@ impl ChainReader {
     }
 
     /// Returns `Final` for a cancelled trade too.
-    async fn find_latest_result(&self, identity: &TradeIdentity) -> Result<TradeLookup, ReadError> {
+    async fn find_latest_result(
+        &self,
+        identity: &TradeIdentity,
+        scope: ResultScope,
+    ) -> Result<TradeLookup, ReadError> {
         let min_height = self.refresh_height().await;
         // A retained result is the latest at any height. Its cancellation needs the current one.
         if !self.has_min_height()
-            && let Ok(TradeLookup::Final(receipt)) = self.query_trade(identity, min_height).await
+            && let Ok(TradeLookup::Final(receipt)) =
+                self.query_trade(identity, scope, min_height).await
             && self.is_retained(&receipt.trade)
         {
             return Ok(TradeLookup::Final(receipt));
         }
-        self.query_trade(identity, self.select_min_height().await?).await
+        self.query_trade(identity, scope, self.select_min_height().await?).await
     }
 
     /// Asks only the archives, for terms whose result the ledger no longer retained at `min_height`.
@@ -214,6 +234,7 @@ impl ChainReader {
     async fn query_trade(
         &self,
         identity: &TradeIdentity,
+        scope: ResultScope,
         min_height: Height,
     ) -> Result<TradeLookup, ReadError> {
         let path = format_trade_path(identity, min_height);
@@ -263,7 +284,7 @@ impl ChainReader {
         // A result needs no further archive if no later block has another.
         let search_later_result = async || {
             let known = lock_results().latest.clone();
-            self.search_latest_result(identity, known, min_height, deadline).await
+            self.search_latest_result(identity, scope, known, min_height, deadline).await
         };
         if self.list_archives().is_empty() {
             return search_later_result().await;
@@ -288,6 +309,7 @@ impl ChainReader {
     async fn search_latest_result(
         &self,
         identity: &TradeIdentity,
+        scope: ResultScope,
         known: Option<Box<Receipt>>,
         last_height: Height,
         deadline: Instant,
@@ -308,7 +330,8 @@ impl ChainReader {
         };
         let TradeIdentity { buyer, seller, trade_id } = identity.clone();
         let queries = [TradeQuery { buyer, seller, trade_id, delivery_start: None }];
-        let search = ResultSearch::new(self, &queries, first_height..last_height.0 + 1);
+        let search =
+            ResultSearch::new(self, &queries, first_height..last_height.0 + 1).with_scope(scope);
         let Ok(status) = timeout_at(deadline, search.run_to_completion()).await else {
             let error = NodeError::IncompleteSearch(Height(search.get_confirmed_height()));
             let answer = (NodeId::new(Role::Validator, 0), Err(error));

@@ -264,7 +264,7 @@ async fn find_current_terms(state: &GatewayState, identity: TradeIdentity) -> Ap
     if let Some(trade) = state.reader.find_pending_terms(state.name, &identity).await? {
         return Ok(trade);
     }
-    match (state.reader.find_trade(&identity).await?, history.last()) {
+    match (state.reader.find_own_trade(&identity).await?, history.last()) {
         (TradeLookup::Final(receipt) | TradeLookup::Cancelled(receipt, _), _) => Ok(receipt.trade),
         (_, Some(submission)) => Ok(submission.trade.clone()),
         (_, None) => Err(ErrorCode::NotFound

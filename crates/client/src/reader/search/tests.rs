@@ -59,7 +59,8 @@ async fn latest_result_is_the_last_one_of_its_block() {
 async fn feed_confirms_no_absence_of_a_later_result() {
     let fixture = Fixture::new(&FixtureConfig::default());
     let (reader, queries) = (create_buyer(&fixture), create_query(fixture.create_trade("a", 0, 1)));
-    assert_eq!(ResultSearch::new(&reader, &queries, 1..2).scan_feed().now_or_never(), Some(None));
+    let search = ResultSearch::new(&reader, &queries, 1..2).with_scope(ResultScope::BothParties);
+    assert_eq!(search.scan_feed().now_or_never(), Some(None));
 }
 
 #[tokio::test]

@@ -108,13 +108,19 @@ async fn find_trade(
     let reader = connect_to_nodes(chain, Duration::ZERO, options, respond).await;
     reader.set_min_height(height);
     reader.0.preferred_index.store(0, std::sync::atomic::Ordering::Relaxed);
-    Some(match reader.find_latest_result(&receipts[0].trade.to_identity()).await.ok()? {
-        TradeLookup::Unknown => UNKNOWN,
-        TradeLookup::Pending => Pending,
-        TradeLookup::Final(receipt) | TradeLookup::Cancelled(receipt, _) => {
-            Settled(receipts.iter().position(|r| *r == *receipt)?)
-        }
-    })
+    Some(
+        match reader
+            .find_latest_result(&receipts[0].trade.to_identity(), ResultScope::BothParties)
+            .await
+            .ok()?
+        {
+            TradeLookup::Unknown => UNKNOWN,
+            TradeLookup::Pending => Pending,
+            TradeLookup::Final(receipt) | TradeLookup::Cancelled(receipt, _) => {
+                Settled(receipts.iter().position(|r| *r == *receipt)?)
+            }
+        },
+    )
 }
 
 #[tokio::test]
