@@ -213,6 +213,7 @@ def advance_running_clocks(cluster: Cluster) -> None:
         cluster.advance_clocks(
             random.choice((0, 900, 2700, 3600, 3600, 20700, 70200)) + -int(time.time() + random.randint(1, 8)) % 900
         )
+        cluster.send_signal(signal.SIGUSR1, cluster.list_members())
         time.sleep(3)
     time.sleep(random.choice((0, 6, 12)))
 
