@@ -134,6 +134,8 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [A silent archive and the gateway's latency](gateway/silent-archive.md)
 - [The order of the calls on one trade](clients/order-of-calls.md)
 - [The order of the requests on one trade](gateway/order-of-requests.md)
+- [One check of reused ids](clients/one-check-of-ids.md)
+- [Slow and lying nodes with the permanent record](clients/slow-and-lying-record-nodes.md)
 
 ## Targets and baselines
 
@@ -460,3 +462,17 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [`verify` accepted a receipt of an abandoned epoch, and refused the true one](bugs/verify-accepted-an-abandoned-epoch.md)
 - [A withdrawal that matched nothing cancelled a valid one](bugs/withdrawal-cancels-withdrawal.md)
 - [`withdraw` missed terms that another process had sent](bugs/withdrawal-misses-row-of-other-process.md)
+- [Both archives lacked three blocks after a declaration (open)](bugs/archives-lacked-blocks-beside-a-declaration.md)
+- [A blocked disk multiplied a node's memory](bugs/blocked-disk-memory.md)
+- [The operators booked a trade under an old id](bugs/booking-reused-an-old-id.md)
+- [After a restart with a full quota, the gateway sent earlier terms over later ones](bugs/held-terms-replaced-later-ones.md)
+- [A restore from the intact node continued the fork](bugs/intact-node-loads-snapshot-of-fork.md)
+- [The libraries settled an old row as a second trade](bugs/libraries-settled-an-old-row.md)
+- [One lying node made a pending row a `conflict`](bugs/lookup-refused-a-pending-row.md)
+- [The lookup of ids trusted a liar beside a slow archive](bugs/lookup-trusted-a-liar-beside-a-slow-archive.md)
+- [The median confirmed too few steps of the clock, and too many](bugs/median-confirmed-clock-steps.md)
+- [A rotated key's refused replacement made the new key's equal terms a `mismatch`](bugs/refusal-outlived-its-key.md)
+- [One reused id stalled the gateway while the object store was down](bugs/reused-id-stalled-the-gateway.md)
+- [Nodes on one file system filled it despite their reserves](bugs/shared-disk-fills-despite-reserve.md)
+- [Three small messages of a peer caused large amounts of work](bugs/small-messages-cause-large-work.md)
+- [The gateway dropped a trade whose replacements had had no effect](bugs/stopped-replacement-dropped-a-trade.md)

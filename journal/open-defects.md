@@ -46,6 +46,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 
 | Defect | Evidence |
 |---|---|
+| `archives_skip_blocks_that_no_node_has…` failed once, on a host with over four runnable threads per core: both archives lacked three blocks for 60 s after the declaration. It then passed 76 times under load. The cause is unknown | [What was ruled out](bugs/archives-lacked-blocks-beside-a-declaration.md) |
 | With 100 validators, only 18 of the 70 scenarios have run on this data path. Ten violated P5 or P6 on a busy host and passed later with more CPU time. None was diagnosed | [Fault scenarios](../docs/reference/performance.md#fault-scenarios) |
 | With 25 validators on six cores and `ordinary`, `producers-slow` and `load-step` are violated, and `validators-invalid` misses its latency target | [One run each](../docs/reference/performance.md#fault-scenarios) |
 | CI skips the seven `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bugs/checkers-excuse-time-promises.md), and the expected failures above |

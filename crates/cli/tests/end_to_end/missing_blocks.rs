@@ -11,7 +11,11 @@ use crate::history::{corrupt_file, find_files, start_devnet};
 
 impl Workspace {
     pub fn wait_until_status_passes(&self) {
-        self.run_command("status --genesis net/genesis.json --wait-s 60", 0);
+        let output =
+            self.create_command("status --genesis net/genesis.json --wait-s 60").output().unwrap();
+        let read_ranges = |name: String| (self.send_read(&name, "/v1/blocks"), name);
+        let list_ranges = || Vec::from_iter(self.list_node_names().into_iter().map(read_ranges));
+        assert!(output.status.success(), "{output:?}\n{:?}", list_ranges());
     }
 
     /// Stops all nodes, calls `damage`, and starts them.
