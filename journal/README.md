@@ -476,3 +476,6 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [Nodes on one file system filled it despite their reserves](bugs/shared-disk-fills-despite-reserve.md)
 - [Three small messages of a peer caused large amounts of work](bugs/small-messages-cause-large-work.md)
 - [The gateway dropped a trade whose replacements had had no effect](bugs/stopped-replacement-dropped-a-trade.md)
+- [No trade is sent after 30 minutes without the object stores (open)](bugs/long-store-outage-stops-trades.md)
+- [With one silent archive, a short timeout never sent a trade](bugs/short-timeout-sent-nothing.md)
+- [A test of peak memory failed because the peak fell](bugs/peak-memory-fell.md)

@@ -22,6 +22,7 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | A delayed error of a read | `test_two_nodes_that_send_endless_responses…` |
 | Open items under constant replacement | `the_list_ends_while_a_counterparty_keeps_replacing`, `test_list_ends_while_a_counterparty…` |
 | Terms that were replaced while their gateway was down return after a rotation | `a_rotation_does_not_revive_terms_that_were_replaced_while…` |
+| No trade is sent after a [long outage of the object stores](bugs/long-store-outage-stops-trades.md) | `new_id_is_sent_after_a_long_outage…` |
 | Connection buffers | `the_connections_of_one_client_fit_in_its_memory_budget` |
 | Keys, agents and tokens from before rules version 3 | Three in `retired_keys.rs` |
 | A token for a removed node | `a_removed_node_gets_no_token_before…` |
@@ -47,6 +48,9 @@ The [known issues](../docs/reference/known-issues.md) have the trigger of each, 
 | Defect | Evidence |
 |---|---|
 | `archives_skip_blocks_that_no_node_has…` failed once, on a host with over four runnable threads per core: both archives lacked three blocks for 60 s after the declaration. It then passed 76 times under load. The cause is unknown | [What was ruled out](bugs/archives-lacked-blocks-beside-a-declaration.md) |
+| The simulator plans no restore that undoes a release, and its check of empty blocks is off while a leader or producer is faulty. `--slow-blocks` allows 120 s more for settling, which was added after 15 of its first 500 seeds had not converged | A review by a model |
+| Python's two tests of short pages allow 30 pages, so a hedged request can make them pass. The promise check accepts `conflict` for a reused id whose terms are pending | A review by a model |
+| Unverified leads: with both archives paused, a withdrawal once waited behind an unchecked replacement, and the pending terms settled. Adding archives may delay all trades until their records of ids are built. Clocks that were all set back by 6 s for 10 s once left `clock_stepped`. One node's unproven answer can change which bank entries `import-statement` proposes. A camt.054 batch in which only some transactions have their own reference may book a partial payment twice | Testers, which were models |
 | With 100 validators, only 18 of the 70 scenarios have run on this data path. Ten violated P5 or P6 on a busy host and passed later with more CPU time. None was diagnosed | [Fault scenarios](../docs/reference/performance.md#fault-scenarios) |
 | With 25 validators on six cores and `ordinary`, `producers-slow` and `load-step` are violated, and `validators-invalid` misses its latency target | [One run each](../docs/reference/performance.md#fault-scenarios) |
 | CI skips the seven `long_full_size` tests, and checks gaps and slots on real processes only while the host does not stall. The simulator does not check P6 while a faulty node leads, and allows skipped slots after its term, with short blocks or with several late producers | [Reasons](bugs/checkers-excuse-time-promises.md), and the expected failures above |

@@ -718,7 +718,7 @@ class Checker:
                     event,
                     confirmations,
                 )
-            if event["source"] == "command" and event["operation"] != "withdraw":
+            if event["source"] in ("command", "python") and event["operation"] != "withdraw":
                 is_reuse = any(result[0] <= floor and result[4].quarter_hour < terms[4] for result in finals[-1:])
                 self.expect_true(
                     not is_reuse or outcome not in ("pending", "settled"), "ids:reuse_is_refused", event, finals

@@ -127,8 +127,11 @@ def test_statement_passes_an_archive_whose_page_never_ends(archived_devnet, tmp_
 )
 def test_node_cannot_hold_a_call(devnet, proxy, prefix, repeated):
     with serve_endlessly(prefix, repeated) as url:
-        with devnet.create_client("exchange", endpoints={"producer-0": url, "producer-1": url}) as client:
-            assert client.submit([create_trade()], timeout_s=1).get_resolutions()[0].outcome == "unknown"
+        # The first trade waits for the lookup of its id, and the second for its batch.
+        for allow_id_reuse in (False, True):
+            endpoints = {"producer-0": url, "producer-1": url}
+            with devnet.create_client("exchange", endpoints=endpoints, allow_id_reuse=allow_id_reuse) as client:
+                assert client.submit([create_trade()], timeout_s=1).get_resolutions()[0].outcome == "unknown"
         client = devnet.create_client(
             "exchange", read_timeout_s=3, endpoints=dict.fromkeys(devnet.list_node_urls(), url)
         )

@@ -33,7 +33,8 @@ async fn submissions_that_wait_for_one_block_do_not_hold_their_receipts_at_once(
     server.finalize_block(&[batch]);
     let statuses = join_all(answers.into_iter().map(async |answer| answer.await.status)).await;
     assert_eq!(statuses, [200; 150]);
-    let growth_mib = read_peak_memory_mib() - initial_mib;
+    // The kernel reports the greater of a lazily stored peak and an approximate current size, which can fall.
+    let growth_mib = read_peak_memory_mib().saturating_sub(initial_mib);
     assert!(growth_mib < 64, "the peak memory grew by {growth_mib} MiB");
 }
 

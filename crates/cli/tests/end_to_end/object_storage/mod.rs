@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use hinterland_api_types::ProblemKind;
 use hinterland_devnet::Signal;
 use hinterland_node::ObjectStoreConfig;
+use hinterland_types::{QuarterHour, Timestamp};
 use serde_json::{Value, json};
 
 use self::server::{ObjectServer, create_client};
@@ -143,6 +144,36 @@ fn outage_and_corruption_of_a_bucket_show_in_status_and_pause_pruning() {
     kill_nodes(&workspace, "archive-1");
     workspace.run_command("audit export --dir net --as auditor --output chain.bin", 0);
     workspace.run_command("audit replay --genesis net/genesis.json chain.bin", 0);
+}
+
+#[test]
+#[should_panic(expected = "the new id is not sent")]
+fn new_id_is_sent_after_a_long_outage_of_the_object_stores() {
+    let server = ObjectServer::spawn();
+    let (workspace, _) =
+        start_archived_devnet(|_, index| server.create_bucket(&format!("history-{index}")));
+    let names = workspace.list_node_names();
+    let nodes = Vec::from_iter(names.iter().map(String::as_str));
+    let step_file = workspace.resolve_path("step");
+    workspace.restart_on_faulty_host(&nodes, ("CLOCK_ADVANCE_FILE", step_file.to_str().unwrap()));
+    workspace.wait_until_status_passes();
+    server.send_signal(Signal::SIGSTOP);
+    workspace.write_file("step", "");
+    workspace.wait_for_problem("validator-0", ProblemKind::ClockStepped, &nodes);
+    for node in &nodes {
+        workspace.open_devnet().signal_node(node.parse().unwrap(), Signal::SIGUSR1).unwrap();
+    }
+    workspace.wait_for_blocks(workspace.open_devnet().chain().count_expiry_hold_blocks() + 20);
+    // The step of the clocks is three days.
+    let delivery_start = QuarterHour(QuarterHour::containing(Timestamp::now()).0 + 5 * 96);
+    let header =
+        "trade_id,buyer,seller,zone,delivery_start,duration_min,quantity_mwh,price_per_mwh";
+    let row = format!("new,utility-000,utility-001,zone-0,{delivery_start},15,1,50");
+    workspace.write_file("trades.csv", &format!("{header}\n{row}\n"));
+    let command = "submit --dir net --as exchange --receipts out --timeout-s 10 trades.csv";
+    let output = workspace.create_command(command).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "the new id is not sent: {stderr}");
 }
 
 #[test]

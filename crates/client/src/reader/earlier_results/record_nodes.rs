@@ -191,9 +191,11 @@ impl ChainReader {
         prompt_duration: Duration,
     ) -> Instant {
         let state = self.0.record_nodes.budgets.get_state(node);
+        // The caller's timeout may be as short, and must leave time for the trades.
+        let limit = |period: Duration| period.min(self.read_timeout() / 2).max(prompt_duration);
         let duration = match (state.has_budget(), request.has_status.load(Ordering::Relaxed)) {
-            (true, true) => RESPONSIVE_GRACE_PERIOD.max(prompt_duration),
-            (true, false) => GRACE_PERIOD.max(prompt_duration),
+            (true, true) => limit(RESPONSIVE_GRACE_PERIOD),
+            (true, false) => limit(GRACE_PERIOD),
             (false, _) if state.is_late => Duration::ZERO,
             (false, _) => prompt_duration,
         };

@@ -59,6 +59,15 @@ async fn archive_that_alternates_does_not_regain_its_grace_period() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn silent_archive_leaves_half_of_a_short_timeout() {
+    let options =
+        crate::ClientOptions { read_timeout: Duration::from_secs(2), ..Default::default() };
+    let reader =
+        connect_to_nodes(create_chain(2), Duration::ZERO, options, |_, _| (503, Vec::new())).await;
+    assert_eq!(run_lookup(&reader, NEVER).await, (1, Duration::from_secs(1)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn third_archive_replaces_a_silent_one() {
     for _ in 0..10 {
         let reader = connect_reader(create_chain(3)).await;
