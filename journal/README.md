@@ -479,3 +479,4 @@ Each file has the finder, the cause, the fix, its cost and its test.
 - [No trade is sent after 30 minutes without the object stores (open)](bugs/long-store-outage-stops-trades.md)
 - [With one silent archive, a short timeout never sent a trade](bugs/short-timeout-sent-nothing.md)
 - [A test of peak memory failed because the peak fell](bugs/peak-memory-fell.md)
+- [The guide for evidence could not repeat its export](bugs/guide-could-not-repeat-its-export.md)

@@ -10,3 +10,10 @@ A tester (a model) submitted `T-1` with a wrong date from Python while the produ
 A revoked agent's resubmission may end as `Resolution::Unauthorised`. The mock cluster runs the identity recorder, and the promise check accepts an unsent `conflict` from Python as it does from a command.
 
 **Tests.** `old_id_settles_a_second_trade_only_with_allow_id_reuse`, `a_trade_is_signed_only_after_the_check_of_its_id_and_keeps_its_order`, and `test_reused_id_gets_conflict_without_being_sent`.
+
+The earlier script `pruned-duplicate-blocks-submission` kills both archives and submits from Python, so its trades now wait for the lookup. It passes with this change:
+
+```diff
+-        agent = devnet.create_client("exchange")
++        agent = devnet.create_client("exchange", allow_id_reuse=True)
+```
