@@ -155,6 +155,7 @@ Each file has one decision: the problem, the options with their numbers, and wha
 - [The highest rate on separate machines](measurements/highest-rate.md)
 - [A producer's protocol thread, and the highest rate after its relief](measurements/producer-profile.md)
 - [2,000 members on separate machines, after the fix of the stall](measurements/slow-validators-on-separate-machines.md)
+- [The upgrade to rules version 5](measurements/upgrade-to-rules-5.md)
 
 ## Findings of tests and reviews
 
